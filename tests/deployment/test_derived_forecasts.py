@@ -312,3 +312,11 @@ def test_settings_of_a_column_that_no_device_uses_are_refused(root):
     load_site(root)
     with pytest.raises(InputError, match=r"`forecast\.prices`: no device uses the column"):
         load_site(root, config=PRICES)
+
+
+@pytest.mark.parametrize("terms", ["30", "-5"])
+def test_adder_per_mwh_is_refused(root, terms):
+    devices = founders.GRID_DEVICES.replace("= 0.2", '= "buy"')
+    load_site(root, "grid", devices, "[forecast.prices.buy]\nadder_per_kwh = 30\nfactor = 0.006\n")
+    with pytest.raises(InputError, match=r"`forecast\.prices\.buy`: `adder_per_kwh` .* per MWh"):
+        load_site(root, "grid", devices, f"[forecast.prices.buy]\nadder_per_kwh = {terms}\n")

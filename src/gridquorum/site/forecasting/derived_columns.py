@@ -4,6 +4,7 @@ import importlib.util
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 from pathlib import Path
+from typing import Final
 
 import numpy as np
 
@@ -14,14 +15,25 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.forecasting.settings import DAY_AHEAD_COLUMN, ForecastSettings
 from gridquorum.site.inputs.profiles import Column
 
+# In units of account, of which a typical kWh costs 0.06 to 0.6.
+MAX_ADDER_PER_KWH: Final = 2.0
 
-def check_settings(path: Path, settings: ForecastSettings, column_names: Collection[str]) -> None:
+
+def check_settings(
+    path: Path, settings: ForecastSettings, column_names: Collection[str], account_unit_value: float
+) -> None:
     """`column_names` are those that the devices use."""
     for table, names in (("prices", settings.prices), ("solar", settings.solar)):
         for name in names.keys() - column_names:
             raise InputError(
                 f"{path}, `forecast.{table}`: no device uses the column {name!r}"
                 + suggest_name(name, column_names)
+            )
+    for name, terms in settings.prices.items():
+        if abs(terms.adder_per_kwh) > (max_adder := MAX_ADDER_PER_KWH * account_unit_value / terms.factor):
+            raise InputError(
+                f"{path}, `forecast.prices.{name}`: `adder_per_kwh` = {terms.adder_per_kwh:g} is beyond "
+                f"{max_adder:g} per kWh; if it is per MWh, write {terms.adder_per_kwh / 1000:g}"
             )
     for name in settings.prices.keys() & settings.solar.keys():
         raise InputError(f"{path}: the column {name!r} is in both `forecast.prices` and `forecast.solar`")

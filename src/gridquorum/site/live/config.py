@@ -142,7 +142,9 @@ def load_site_setup(
     check_tariff(str(devices_path), specification, members.shared_limit_site is not None)
     if config.optimizer is not None and specification.devices:
         raise InputError(f"{devices_path}: remove the devices, since `optimizer` plans the whole site")
-    check_settings(path, config.forecast, list_column_names([specification]))
+    check_settings(
+        path, config.forecast, list_column_names([specification]), genesis.parameters.account_unit.value
+    )
     new_meter_key = None
     if config.meter_card is not None:
         new_meter_key = read_meter_card(resolve_path(path, config.meter_card)).key
