@@ -14,3 +14,5 @@ Registers in the roster would have been simpler, but every member can read that.
 **Still open.** Opening registers that are too high cannot be refuted when they are signed, since the new meter has no reading yet. Its readings are rejected until a rebase.
 
 **Tests.** `tests/membership/test_register_commands.py::test_repeated_record_is_confirmed_only_with_the_registers_that_have_applied`, and the tests of closing and repeated registers in `test_recorded_registers.py`.
+
+**Expected failure.** `test_mistyped_opening_registers_are_refused_or_cost_no_later_readings` in `tests/membership/test_recorded_registers.py`.

@@ -15,3 +15,5 @@ Letting every first poll decide needs no record, but a restart within the timeou
 **Cost.** The record is saved with each write to running plant, every 20 s by default. A batch that has finished under its own control after its timeout gets another run.
 
 **Still open.** A store, zone or windowed load is still assumed to have followed its plan, until it reports its state.
+
+**Expected failure.** `test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later` in `tests/site/test_issued_states.py`.

@@ -11,3 +11,5 @@
 **Test:** `tests/final_run/test_unconfirmed_energy.py`.
 
 **Cost:** None measured. A register that updates less often than each interval is still interpolated, and pays `unmetered`, since it does not show when the energy flowed.
+
+**Expected failure.** `test_site_that_sends_every_reading_is_not_unmetered` in `tests/final_run/test_unconfirmed_energy.py`.

@@ -11,3 +11,5 @@
 **Still open.** Such a site is flagged `meter_silent` until its first reading. Without that flag, nothing would show a member that never starts its meter.
 
 **Test.** `tests/membership/test_shared_limit.py::test_joiner_pays_nothing_before_its_first_reading`.
+
+**Expected failure.** `test_joiner_without_a_row_is_not_flagged_before_its_first_reading` in `tests/membership/test_recorded_registers.py`.

@@ -12,3 +12,5 @@
 As a further field, the size failed the test that [depends on a status's length](bug-one-witness-resumes-late.md).
 
 **Still open.** The state itself grows by about 6 kB per meter and day of the backlog. A bound would have to refuse readings until their day opens, and so would hide the current drift for that long.
+
+**Expected failure.** `test_state_does_not_grow_with_a_backlog_beyond_the_open_days` in `tests/market/test_backlog_size.py`.

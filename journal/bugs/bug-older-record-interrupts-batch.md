@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Still open.** The copy's set-points apply until the first row is read, since an older copy and a restart look the same until then. A site that has been held since before the row in force has no such evidence.
+
+**Expected failure.** `test_older_record_stops_no_batch_before_the_first_row_is_read` in `tests/site/test_issued_states.py`.

@@ -12,3 +12,5 @@ Letting the ledger follow such overflows would hide rollbacks: it does not know 
 **Still open.** A gateway that signs bare values for over 90 minutes before it reaches the ledger is still suspended.
 
 **Test.** `tests/meter/test_register_history.py::test_count_of_overflows_survives_a_lost_state_directory_but_hides_no_reset`.
+
+**Expected failure.** `test_lost_count_of_overflows_suspends_no_meter_that_signs_offline_for_hours` in `tests/meter/test_register_history.py`.

@@ -11,3 +11,5 @@
 **Test:** `tests/final_run/test_rulings.py`, for every order of the rulings.
 
 **Cost:** None. Of two sites that are both liable in their meters' cases, without a case for the gap, the first still pays all of it.
+
+**Expected failure.** `test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case` in `tests/final_run/test_rulings.py`.

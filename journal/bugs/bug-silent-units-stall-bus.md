@@ -11,3 +11,5 @@
 **Test.** `test_silent_units_do_not_delay_each_request_of_another` in `tests/equipment/test_poller.py`.
 
 **Cost.** A unit that wakes is found later: after up to two timeouts for each silent unit. Units that fall silent together still cost one timeout each, so 14 of them can outlast the default revert timeout once.
+
+**Expected failure.** `test_units_that_fall_silent_together_delay_no_write_beyond_its_revert_timeout` in `tests/equipment/test_poller.py`.

@@ -5,11 +5,15 @@ import time
 from contextlib import suppress
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from gridquorum.equipment import poller as poller_module
-from gridquorum.equipment.driver import Snapshot, UnreachableError
+from gridquorum.equipment.config import WRITES_PER_TIMEOUT, SunSpecEquipmentConfig
+from gridquorum.equipment.driver import DeviceError, Snapshot, UnreachableError
 from gridquorum.equipment.factory import create_drivers
+from gridquorum.equipment.identity_pins import IdentityPins
+from gridquorum.equipment.modbus_bus import ModbusBus
 from gridquorum.equipment.poller import Poller
 from tests.equipment.devices import (
     ModbusServer,
@@ -19,6 +23,7 @@ from tests.equipment.devices import (
     create_telegram,
 )
 from tests.equipment.support import create_config, create_driver, read_snapshot, run_with_driver
+from tests.known_bugs import mark_known_bug
 from tests.network.support import wait_until
 
 
@@ -136,3 +141,46 @@ def test_bus_that_another_driver_closes_while_it_connects_is_unreachable():
 
     with ModbusServer(holding=create_sunspec_image(create_meter_model(5, 0))) as server:
         run_with_driver(driver := create_driver(server, "sunspec"), close_during_read)
+
+
+@pytest.mark.parametrize(
+    "silent_count", [13, pytest.param(14, marks=mark_known_bug("journal/bugs/bug-silent-units-stall-bus.md"))]
+)
+def test_units_that_fall_silent_together_delay_no_write_beyond_its_revert_timeout(silent_count):
+    """The test counts the timeouts before the write, and waits for none."""
+    config, unit_ids = msgspec.convert({"type": "sunspec", "host": "unused"}, SunSpecEquipmentConfig), []
+
+    async def send_request(*_, device_id, **__):
+        unit_ids.append(device_id)
+        await asyncio.sleep(0)
+        if device_id > 1:
+            raise UnreachableError("no response")
+
+    async def write_after_reads():
+        bus = ModbusBus(config)
+        bus._send_request = send_request
+        reads = (bus.read_registers(2 + index, "holding", range(1)) for index in range(silent_count))
+        await asyncio.gather(*reads, bus.write_registers(1, 6, 0, [1]), return_exceptions=True)
+
+    asyncio.run(write_after_reads())
+    renewal_s = config.revert_timeout_s / WRITES_PER_TIMEOUT + unit_ids.index(1) * config.timeout_s
+    assert renewal_s <= config.revert_timeout_s
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"serial_registers": {"address": 10, "register_count": 1}},
+        pytest.param({}, marks=mark_known_bug("journal/bugs/bug-reused-address-goes-unnoticed.md")),
+    ],
+)
+def test_other_device_at_the_address_of_a_register_map_is_not_read(settings, tmp_path):
+    settings, snapshots = settings | {"points": {"drawn_wh": {"address": 0, "data_type": "uint16"}}}, []
+    with ModbusServer(holding={0: 5}) as server:
+        pins = IdentityPins(tmp_path / "pins", {"device": create_config(server, "modbus", **settings)})
+        handle_snapshot = pins.guard_handler(lambda _, snapshot: snapshots.append(snapshot))
+        for serial_number in (0x4131, 0x4132):
+            server.holding[10] = serial_number
+            with suppress(DeviceError):
+                handle_snapshot("device", read_snapshot(server, "modbus", **settings))
+    assert len(snapshots) == 1

@@ -2,6 +2,7 @@
 
 from itertools import permutations
 
+import numpy as np
 import pytest
 
 from gridquorum.market.credit.cases import Case, Cases, Resolution
@@ -9,8 +10,9 @@ from gridquorum.market.settlement.interval_terms import GapRuling, list_gap_ruli
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.outcome import Clearance, Flag
-from tests.final_run.districts import District
+from tests.final_run.districts import District, record_intervals, start_ledger
 from tests.final_run.test_balances import settle_with_ruling
+from tests.known_bugs import mark_known_bug
 
 
 def create_resolution(site, rule, verdict, liable_site=None, feeder=0, clearance=Clearance.RULING):
@@ -64,3 +66,17 @@ def test_thief_pays_for_no_meter_errors_while_its_gap_is_in_doubt(check_meter_ga
     assert amount_micros == pytest.approx(
         compute_restitution_micros(1, 0.5)[0], abs=10 * interval_error_micros
     )
+
+
+@mark_known_bug("journal/bugs/bug-ruling-empties-other-case.md")
+def test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case():
+    district = District(0, day_count=2, load_range_wh=(100_000, 100_001))
+    district.prices[:], district.gains[:2, 0, 40:110] = 200_000, 0.5
+    resolutions = [create_resolution(site, "meter_rollback", Verdict.SITE_LIABLE, site) for site in (0, 1)]
+    ledger = start_ledger(district)
+    ledger.add_readings(district.sign_all_readings())
+    record_intervals(ledger, district, 120)
+    record_intervals(ledger, district, 121, rulings=list_rulings(resolutions, ()))
+    record_intervals(ledger, district)
+    ledger.finish_runs()
+    assert np.flatnonzero(ledger.sum_lines(LineKind.RESTITUTION)).tolist() == [0, 1]

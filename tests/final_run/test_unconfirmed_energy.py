@@ -4,8 +4,11 @@ import numpy as np
 import pytest
 
 from gridquorum.market.metering.pages import REGISTERS_WH
+from gridquorum.market.settlement.overruns import find_unmetered_sites
+from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.final_bills import Quality
 from tests.final_run.districts import District, settle_district
+from tests.known_bugs import mark_known_bug
 
 
 @pytest.mark.parametrize("gain", [1, 0.75])
@@ -33,3 +36,14 @@ def test_idle_intervals_are_measured_if_the_register_updates_in_each(age_ms, per
     ledger = settle_district(district, district.sign_all_readings(period_minutes))
     assert (ledger.stack_energies("qualities")[1, 0] == Quality.MEASURED).all()
     assert np.array_equal(ledger.stack_energies()[1, 0], district.true_wh[1, 0, :96])
+
+
+@pytest.mark.parametrize(
+    "age_ms",
+    [900_000, pytest.param(3_600_000, marks=mark_known_bug("interpolation counts as a lack of readings"))],
+)
+def test_site_that_sends_every_reading_is_not_unmetered(age_ms):
+    district = District(0)
+    district.ages_ms[1] = age_ms
+    qualities = settle_district(district).stack_energies("qualities")[1, 0]
+    assert not find_unmetered_sites(qualities, np.full_like(qualities, ROOT)).any()

@@ -8,6 +8,7 @@ import pytest
 
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.simulation.simulated_core import create_controller
 from gridquorum.site import specification as spec
 from gridquorum.site.control.messages import Measurement, Override
 from gridquorum.site.fleet.grouping import MAX_LANE_COUNT
@@ -286,3 +287,14 @@ def test_plan_costs_as_little_as_with_a_variable_for_each_vehicle(kind, count):
     problem = create_planner(fleet, limits=spec.ConnectionLimits(5000)).create_problem(START)
     cost = answer_prices(problem, prices).power_w[0] @ prices / 1000
     assert cost == pytest.approx(mean_kw.evaluate(program.solve(1e-7)) @ prices, rel=0.001)
+
+
+@mark_known_bug("journal/bugs/bug-resumed-fleet-assumes-constant-rate.md")
+def test_resumed_simulation_delivers_only_the_energy_that_a_vehicle_lacks():
+    planner = create_planner(spec.EvFleet(100, 100, vehicles=(create_vehicle("bay", 0, 480, 100),)))
+    adopt_answer(planner, START, np.linspace(0.1, 0.3, 96))
+    earlier_kwh = planner.list_controls(range(START, START + 16))[0].sum() / 4
+    states = planner.project_states(START + 16)
+    resumed = create_controller(planner.specification, planner.forecast, START + 16, states).planner
+    later_kwh = answer_prices(resumed.create_problem(START + 16), 0.1).power_w[0].sum() / 4000
+    assert earlier_kwh + later_kwh == pytest.approx(100, abs=0.1)

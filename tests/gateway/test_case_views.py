@@ -2,6 +2,7 @@
 
 import pytest
 
+from gridquorum.config.genesis_file import GENESIS_FILE_NAME
 from gridquorum.gateway.case_views import describe_cases
 from gridquorum.gateway.timeline import Timeline
 from gridquorum.protocol.bills import BillsReference
@@ -10,6 +11,7 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag
 from tests.audit.ledgers import get_ledger
 from tests.gateway.test_history import create_header
+from tests.known_bugs import mark_known_bug
 
 ROLLBACK = Flag(1, "meter_rollback", case=2)
 
@@ -40,3 +42,11 @@ def test_silent_meter_needs_service_if_it_is_suspended(numbers):
     )
     (case,) = describe_cases(Members(get_ledger().genesis), timeline, None).cases
     assert ("exchange_meter" in case.commands) == bool(numbers)
+
+
+@mark_known_bug("journal/bugs/bug-recording-prints-live-command.md")
+def test_recording_prints_no_read_command_that_needs_its_validators(incident_api):
+    if not (cases := incident_api.get_json("v1/cases")["cases"]):
+        pytest.fail("the recording must have cases")
+    commands = [case["commands"].get("read_entries", "") for case in cases]
+    assert not [command for command in commands if GENESIS_FILE_NAME in command]

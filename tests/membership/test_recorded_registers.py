@@ -3,13 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.credit.cases import list_flags
+from gridquorum.market.credit.meter_cases import RULE_SILENT_METER
 from gridquorum.market.settlement.clearing import _compute_term_debts
 from gridquorum.protocol.cases import MeteredService, MeterService
-from gridquorum.protocol.changes import MeteredJoin, SiteExit
+from gridquorum.protocol.changes import MeteredJoin, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
 from tests.audit.statements import check_statement, open_reader, shorten_days, skip_intervals
+from tests.known_bugs import mark_known_bug
 from tests.market.final_days import finalize_days
 from tests.membership.changing_district import DRAWN_WH, create_meter_card, create_site_card, start_district
 from tests.membership.test_terms import apply_change
@@ -197,3 +200,24 @@ def test_joiners_collateral_does_not_depend_on_when_its_join_is_approved(delay_c
     parameters = district.members.parameters.billing
     term_count = (parameters.payment_term_day_count + parameters.payment_grace_day_count) * HORIZON
     assert _compute_term_debts(district.state.roster.topology, clearing, period)[3] == 1000 * term_count
+
+
+@mark_known_bug("journal/bugs/bug-corrected-registers-falsely-confirmed.md")
+def test_mistyped_opening_registers_are_refused_or_cost_no_later_readings():
+    district = start_district()
+    reasons = submit_service(district, "new", district.time_ms, opening_wh=50_000_000)
+    district.meters = {"new": (0, ZERO_DIGEST)}
+    for _ in range(8):
+        end_ms = (district.get_interval() + 1) * INTERVAL_MS
+        outcome = district.commit(district._sign_readings(end_ms), elapsed_ms=end_ms - district.time_ms)
+    assert reasons or not outcome.rejections
+
+
+@mark_known_bug("journal/bugs/bug-joiner-pays-before-first-reading.md")
+def test_joiner_without_a_row_is_not_flagged_before_its_first_reading():
+    district = start_district()
+    apply_change(district, SiteJoin(create_site_card(3)))
+    skip_intervals(district, 12)
+    district.finish_due_work()
+    rules = [flag.rule for flag in list_flags(district.state.credit.cases) if flag.site == 3]
+    assert RULE_SILENT_METER not in rules

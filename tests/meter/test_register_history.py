@@ -19,6 +19,7 @@ from gridquorum.protocol.changes import AppliedChange, TimedMeterExchange
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.registers import MAX_GLITCH_MS
 from tests.deployment import founders
+from tests.known_bugs import mark_known_bug
 from tests.market.district import create_key
 from tests.meter.test_service import Bench
 
@@ -134,3 +135,22 @@ def test_sign_command_names_a_register_that_is_coarser_than_its_card(resolution_
     values_wh = (7_000 + 1_550 * index + index**2 for index in range(7))
     outputs = [founders.sign_reading(tmp_path, "M-grid", item - item % resolution_wh) for item in values_wh]
     assert ["multiples of 1000 Wh" in output for output in outputs] == [False] * 5 + [resolution_wh > 1] * 2
+
+
+@mark_known_bug("journal/bugs/bug-overflow-count-lost.md")
+def test_lost_count_of_overflows_suspends_no_meter_that_signs_offline_for_hours(bench):
+    entries_by_height, gateway = {}, Gateway(bench)
+    bench.create_blocks = lambda entry: [entries_by_height.setdefault(bench.district.height + 1, [entry])]
+    for value_wh in (429_496_000, 600):
+        gateway.sign_value(value_wh)
+        bench.drain(gateway.service)
+    gateway = Gateway(bench, "empty")
+    for value_wh in (900, 1200, 1500, 1800):
+        gateway.sign_value(value_wh)
+        bench.district.time_ms += MAX_GLITCH_MS // 2
+    bench.drain(gateway.service)
+    entries = entries_by_height.get(gateway.service.get_base_height(), [])
+    restore_counts(entries, bench.credentials.key.public_key, gateway.service, gateway.assembler)
+    gateway.sign_value(2100)
+    bench.drain(gateway.service)
+    assert not bench.district.state.metering.table[1, IS_SUSPENDED]

@@ -9,9 +9,11 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.site import specification as spec
 from gridquorum.site.control.messages import Measurement
 from gridquorum.site.control.records import Commitment, SiteRecord
 from gridquorum.site.problem import Remainder
+from tests.known_bugs import mark_known_bug
 from tests.site.builders import answer_prices, create_steps
 from tests.site.plant_sites import create_step
 from tests.site.random_sites import START_INTERVAL as START
@@ -179,3 +181,43 @@ def test_batch_that_overruns_gets_no_new_run_unless_it_has_stopped(minutes, has_
     site.wait(minutes)
     report_power(site, 50)
     assert site.list_set_points()[0] == 50 * has_stopped
+
+
+@mark_known_bug("journal/bugs/bug-downtime-breaks-runs.md")
+def test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later():
+    site = start_site(spec.ShiftableLoad("electricity", 100, 100, datetime.time(0), datetime.time(6)))
+    site.adopt_plan(site.bid(EARLY_RUN_PRICES))
+    write_set_point(site)
+    site.restart(down_minutes=85)
+    poll_power(site, 0)
+    site.adopt_plan(site.bid(EARLY_RUN_PRICES))
+    assert sum(site.list_set_points()[:18]) / 4 == pytest.approx(100, abs=1)
+
+
+@mark_known_bug("journal/bugs/bug-older-record-interrupts-batch.md")
+def test_older_record_stops_no_batch_before_the_first_row_is_read():
+    site = start_site(BATCH)
+    site.adopt_plan(site.bid(create_step(-np.arange(HORIZON) / 100), is_correction=True))
+    data = msgspec.json.encode(site.controller.update_record())
+    site.adopt_plan(site.bid(EARLY_RUN_PRICES))
+    site.wait(35)
+    site.start_controller(msgspec.json.decode(data, type=SiteRecord))
+    set_points = site.controller.withhold_unknown_plant(site.controller.compute_set_points(site.time_ms))
+    assert set_points.present_kw.get("0", 50) == 50
+
+
+@pytest.mark.parametrize(
+    "adoption_minute",
+    [14, pytest.param(16, marks=mark_known_bug("journal/bugs/bug-late-row-out-of-reach.md"))],
+)
+def test_set_points_reach_the_later_intervals_of_a_late_row(adoption_minute):
+    site = Site(replace(BATTERY, initial_kwh=0), prices=0.1)
+    site.set_minute(13)
+    prices = create_steps((0.01, 1), (0.3, 94), (0.9, 1))
+    site.publish(START + 1, prices, before_adoption=lambda: site.set_minute(adoption_minute))
+    site.set_minute(30)
+    row_kw = [item.electricity_kw for item in site.compute_set_points().schedule]
+    charges_kw, discharges_kw = (
+        site.list_set_points("storage", key) for key in ("charge_kw", "discharge_kw")
+    )
+    assert np.subtract(charges_kw, discharges_kw)[: len(row_kw)] == pytest.approx(row_kw, abs=0.05)
