@@ -14,6 +14,8 @@ from gridquorum.cli import utility_invoice
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.times import format_time
 from gridquorum.market.core.postings import Posting
+from gridquorum.market.migration import layout_4
+from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices
 from gridquorum.market.settlement.clearing import book_final_day
 from gridquorum.market.settlement.waterfall import Exposure
 from gridquorum.market.state import State, decode_snapshot, encode_state
@@ -215,3 +217,15 @@ def test_command_signs_the_invoice_and_says_when_it_takes_effect(district, run_c
 def test_command_names_the_cause_of_a_bad_option(run_command, options, expected):
     with pytest.raises(InputError, match=expected):
         run_command(**options)
+
+
+def test_next_record_replaces_one_of_rules_4_whose_period_is_unknown(district):
+    district.commit(sign_records(district, [0]))
+    settlement = district.state.settlement
+    (record,) = settlement.invoices.records
+    old = SimpleNamespace(
+        days=settlement.days, invoices=layout_4.UtilityInvoices({record.signer: record.approval})
+    )
+    district.state = replace(district.state, settlement=replace(settlement, invoices=migrate_invoices(old)))
+    district.commit(sign_records(district, [0], peak_charge_micros=1))
+    assert district.commit(sign_records(district, [1])).applied_invoice_records == ()

@@ -59,8 +59,10 @@ def apply_invoice(
     for item in old.records:
         if item.approval.proposal_digest == approval.proposal_digest:
             approvals.setdefault(item.signer, item.approval)
-        is_replaced = item.signer == signer and overlaps_period(
-            invoice, item.first_interval, item.end_interval
+        # A record of rules 4 has no period, and any other of its signer replaces it.
+        is_replaced = item.signer == signer and (
+            item.first_interval == item.end_interval
+            or overlaps_period(invoice, item.first_interval, item.end_interval)
         )
         if not is_replaced and item.first_interval >= final_interval - MAX_UNINVOICED_INTERVAL_COUNT:
             others.append(item)

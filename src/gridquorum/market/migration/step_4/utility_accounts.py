@@ -38,7 +38,7 @@ def migrate_utility_accounts(members: Members, old: layout_4.UtilityAccounts) ->
 
 
 def migrate_invoices(old: layout_4.Settlement) -> UtilityInvoices:
-    """A record of rules 4 has only its digest, which still matches. Without a period, it can only expire."""
+    """A record of rules 4 has only its digest, which still matches. Its period is empty."""
     interval = old.days.days[0].first_interval
     records = tuple(
         PendingRecord(signer, copy_record(approval, Approval), interval, interval)

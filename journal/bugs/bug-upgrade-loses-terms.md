@@ -1,0 +1,13 @@
+# The upgrade from rules version 4 lost an invoice record's period and the past prices
+
+**Found by:** By the bills tester, a model.
+
+**Symptom:** A record from before the upgrade still counted after its signer had replaced it. A join backdated into a day that was final before the upgrade paid 7.20 instead of 36.00.
+
+**Cause:** Rules 4 kept only a record's digest, and no prices of final days.
+
+**Fix:** Any later record of its signer replaces a migrated one. The price is open: the state lacks it, and the changelog asks for an adjustment.
+
+**Test:** `tests/market/test_utility_invoices.py`, and `tests/final_run/test_upgraded_prices.py`, which is expected to fail.
+
+**Cost:** An owner who signs another period's invoice after the upgrade must sign a waiting one again.
