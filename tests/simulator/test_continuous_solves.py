@@ -172,6 +172,40 @@ def test_state_beyond_the_limit_for_its_site_count_is_fetched(create_cluster, mo
     wait_until(cluster, "a snapshot", 5000, host.node.store.get_gap)
 
 
+@pytest.mark.parametrize(("validator_count", "survivor_count"), [(4, 1), (7, 1), (7, 2)])
+def test_large_state_is_fetched_from_the_survivors_of_a_lost_quorum(
+    create_cluster, monkeypatch, validator_count, survivor_count
+):
+    monkeypatch.setattr(sync, "compute_max_peer_frame_bytes", lambda site_count: 10_000)
+    monkeypatch.setattr(sync_server, "SNAPSHOT_COST_FACTOR", 0.1)
+    cluster = create_cluster(
+        validator_count=validator_count, checkpoint_block_count=16, min_round_count=ROUND_COUNT
+    )
+    run_blocks(cluster, 80)
+    height, wiped_hosts = cluster.hosts[0].node.chain.height, cluster.hosts[survivor_count:]
+    for host in wiped_hosts:
+        host.crash(restart_delay_ms=FOREVER_MS)
+    drop_messages(cluster, lambda _, __, message: type(message) is SyncResponse)
+    for host in wiped_hosts:
+        wipe_disk(cluster, host)
+        host.node.limits.max_block_bytes = 1000
+    peers = [host.node.peers.by_index[0] for host in wiped_hosts]
+    wait_until(cluster, "the survivor's greeting", 10_000, lambda: all(peer.status for peer in peers))
+    heal_network(cluster)
+    wait_until(
+        cluster, "the tip", 20_000, lambda: all(host.node.chain.height >= height for host in wiped_hosts)
+    )
+
+
+def test_claim_without_a_proof_raises_no_response_limit(create_cluster):
+    cluster = create_cluster(min_round_count=ROUND_COUNT)
+    run_blocks(cluster, 5)
+    node = cluster.hosts[0].node
+    max_bytes, status = node.catch_up.get_max_response_bytes(), node.peers.by_index[1].status
+    node.receive_from_peer(1, replace(status, height=10_000, proof_height=10_000, snapshot_mib=4000))
+    assert node.catch_up.get_max_response_bytes() == max_bytes
+
+
 @pytest.mark.parametrize(("delay_ms", "delay_factor"), [(200.0, 1.0), (100.0, 1.5)])
 def test_peer_whose_pages_lose_ground_does_not_stay_the_source(
     create_cluster, monkeypatch, delay_ms, delay_factor

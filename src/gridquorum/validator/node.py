@@ -141,7 +141,9 @@ class Node:
         self._speculator = Speculator(simplex, chain, executor, dissemination)
         self._prechecker = Prechecker(signatures, limits, self.stage_times, clock, outbox)
         self._peer_service = PeerService(simplex, chain, store, dissemination, self.voter, limits, outbox)
-        self.catch_up = CatchUp(nonce, simplex, chain, store, peers, pacemaker, limits, outbox, self._commit)
+        self.catch_up = CatchUp(
+            nonce, simplex, chain, store, peers, witnesses, pacemaker, limits, outbox, self._commit
+        )
         self.backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
         self._key = key
         self._clock = clock

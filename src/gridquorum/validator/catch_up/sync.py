@@ -35,6 +35,7 @@ from gridquorum.validator.messages import (
 )
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.voting.witnesses import WitnessGate
 
 MAX_RESPONSE_TIMEOUT_MS: Final = 20_000.0
 MAX_FAR_BEHIND_DELAY_MS: Final = 25.0
@@ -69,6 +70,7 @@ class CatchUp:
         chain: Chain,
         store: Store,
         peers: Peers,
+        witnesses: WitnessGate,
         pacemaker: Pacemaker,
         limits: Limits,
         outbox: Outbox,
@@ -80,6 +82,7 @@ class CatchUp:
         self._chain = chain
         self._store = store
         self._peers = peers
+        self._witnesses = witnesses
         self._pacemaker = pacemaker
         self._outbox = outbox
         self._commit = commit
@@ -120,7 +123,7 @@ class CatchUp:
         return self._get_ledger_height() <= self._chain.height + MAX_ADMISSION_LAG_BLOCK_COUNT
 
     def get_max_response_bytes(self) -> int:
-        """Only a validator that f + 1 peers show to be behind needs room for a snapshot."""
+        """Only a validator that is known to be behind needs room for a snapshot."""
         if not (statuses := self._list_statuses_ahead(MAX_SYNC_DIGEST_COUNT)):
             return (MAX_SYNC_DIGEST_COUNT + 2) * self._limits.max_block_bytes
         # Twice the snapshot also holds a page of a district that has grown meanwhile.
@@ -248,16 +251,25 @@ class CatchUp:
         return PAGE_GAIN_FACTOR * max(self._ledger_height - previous_height, 0)
 
     def _list_statuses_ahead(self, lag_block_count: int) -> list[Status]:
-        """Return none unless f + 1 peers are further ahead than that."""
-        ahead = self._peers.list_ahead(self._chain.height + lag_block_count)
+        """Return none unless f + 1 peers are further ahead than that, or a proof is.
+
+        A proof counts once a quorum is heard: fewer peers ahead are then the survivors of a loss.
+        """
+        height = self._chain.height + lag_block_count
+        ahead = self._peers.list_ahead(height)
         statuses = [status for peer in ahead if (status := self._peers.by_index[peer].status)]
-        return statuses if len(statuses) > self._simplex.committee.max_faulty else []
+        is_proved = self._witnesses.witnessed_height > height and self._has_heard_quorum()
+        return statuses if is_proved or len(statuses) > self._simplex.committee.max_faulty else []
+
+    def _has_heard_quorum(self) -> bool:
+        heard_count = sum(peer.status is not None for peer in self._peers.by_index.values())
+        return heard_count + 1 >= self._simplex.committee.quorum
 
     def _estimate_snapshot_bytes(self, statuses: list[Status]) -> int:
-        """One of the f + 1 highest claims is honest."""
-        return (
-            sorted(status.snapshot_mib for status in statuses)[-1 - self._simplex.committee.max_faulty] << 20
-        )
+        """One of the f + 1 highest claims is honest. Of fewer claims, the highest may be the true one."""
+        claims_mib = sorted((status.snapshot_mib for status in statuses), reverse=True)
+        max_faulty = self._simplex.committee.max_faulty
+        return min(claims_mib[max_faulty if len(claims_mib) > max_faulty else 0] << 20, MAX_STATE_BYTES)
 
     def _list_transfer_sizes(self) -> list[int]:
         return [size for size in map(self.get_partial_bytes, self._asked_peers) if size >= MIN_TRANSFER_BYTES]
@@ -320,10 +332,7 @@ class CatchUp:
 
     def _finish_deferred_replay(self) -> None:
         """Once a quorum is heard and none of it is ahead, the own blocks may be the latest."""
-        heard_count = sum(peer.status is not None for peer in self._peers.by_index.values())
-        if heard_count + 1 >= self._simplex.committee.quorum and not self._peers.list_ahead(
-            self._chain.height
-        ):
+        if self._has_heard_quorum() and not self._peers.list_ahead(self._chain.height):
             self._chain.replay_store()
             self._finalize_stored_tip()
 
