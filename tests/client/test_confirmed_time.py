@@ -1,6 +1,7 @@
 """A gateway submits no reading until its time is confirmed, since it cannot be corrected afterwards."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -78,3 +79,46 @@ async def test_client_leaves_its_clock_only_for_the_median_of_all_validators(
         [_Sample(offset_ms + lead_ms, 0.0, LedgerStatus(), skew_ms) for lead_ms, skew_ms in reports]
     )
     assert abs(monitor.get_time_ms() - clock.get_time_ms() - expected_lead_ms) < 1000
+
+
+def create_monitor(monkeypatch, genesis, validator_count, state_path):
+    """Return a monitor that awaits a confirmation, and its clock's lead over the monotonic one."""
+    clock, verifier = BootClock(), Verifier(genesis)
+    max_faulty = (validator_count - 1) // 3
+    quorum = (validator_count + max_faulty) // 2 + 1
+    committee = SimpleNamespace(size=validator_count, max_faulty=max_faulty, quorum=quorum)
+    monkeypatch.setattr(Verifier, "committee", committee, raising=False)
+    monitor = DistrictMonitor(verifier, SigningKey(bytes(32)), clock, state_path)
+    monitor._is_confirmation_awaited = True
+    return monitor, clock.get_time_ms() - clock.get_monotonic_ms()
+
+
+@pytest.mark.parametrize("error_ms", [-600_000, 600_000])
+@pytest.mark.parametrize("validator_count", [4, 5, 6, 7, 10])
+@run_in_loop
+async def test_newly_wrong_minority_does_not_move_a_right_clock(
+    monkeypatch, tmp_path, validator_count, error_ms
+):
+    """The wrong validators state no skew. If they are half of the answers, the others may follow them."""
+    genesis = (await start_cluster()).genesis
+    for wrong_count in range(1, (validator_count + 1) // 2):
+        for right_count in range(validator_count - wrong_count + 1):
+            for skew_ms in (0, -error_ms) if right_count <= wrong_count else (0,):
+                monitor, offset_ms = create_monitor(monkeypatch, genesis, validator_count, tmp_path / "clock")
+                monitor._apply_samples(
+                    [_Sample(offset_ms + error_ms, 0.0, LedgerStatus())] * wrong_count
+                    + [_Sample(offset_ms, 0.0, LedgerStatus(), skew_ms)] * right_count
+                )
+                lead_ms = monitor.get_time_ms() - monitor.get_monotonic_ms() - offset_ms
+                assert abs(lead_ms) < 1000, (wrong_count, right_count, skew_ms)
+                monkeypatch.undo()
+
+
+@pytest.mark.parametrize(("agreeing_count", "is_confirmed"), [(2, False), (3, True)])
+@run_in_loop
+async def test_minority_does_not_correct_a_wrong_clock(monkeypatch, tmp_path, agreeing_count, is_confirmed):
+    """Three of five validators answer, and `agreeing_count` of them agree."""
+    monitor, offset_ms = create_monitor(monkeypatch, (await start_cluster()).genesis, 5, tmp_path / "clock")
+    leads_ms = [300_000] * agreeing_count + [900_000] * (3 - agreeing_count)
+    monitor._apply_samples([_Sample(offset_ms + lead_ms, 0.0, LedgerStatus()) for lead_ms in leads_ms])
+    assert monitor._is_time_confirmed.is_set() == is_confirmed

@@ -160,7 +160,7 @@ class DistrictMonitor:
     async def wait_for_confirmed_time(self) -> None:
         """Return once enough validators to include an honest one have this time, or all that answer.
 
-        Until then each poll asks all of them, and as many that agree with each other correct a wrong time.
+        Until then each poll asks all of them, and half of all, if they agree, correct a wrong time.
         """
         self._is_confirmation_awaited = not self._is_time_confirmed.is_set()
         await self._is_time_confirmed.wait()
@@ -211,16 +211,20 @@ class DistrictMonitor:
         self._district_problems = diagnose_district(
             statuses, committee, error_counts[KeyRefusedError], error_counts[ReadTimeoutError]
         )
+        current_ms = self.get_time_ms() - self.get_monotonic_ms()
+        is_refuted = _is_time_refuted(samples, current_ms, committee.size)
         samples = _correct_samples(samples, committee.size)
         district_ms, error_ms = self._district_offset_ms, 0.0
         counted, min_count = samples, committee.quorum
         if self._is_confirmation_awaited and 0 < len(samples) < committee.quorum:
             counted = max((_find_agreeing_samples(samples, item.offset_ms) for item in samples), key=len)
-            min_count = committee.max_faulty + 1
+            min_count = (committee.size + 1) // 2
         if len(counted) >= min_count:
-            district_ms = statistics.median_low(sample.offset_ms for sample in counted)
-            error_ms = statistics.median_low(sample.error_ms for sample in counted)
-            self._local.confirm_wall_clock([round(self.get_monotonic_ms() + district_ms)])
+            median_ms = statistics.median_low(sample.offset_ms for sample in counted)
+            if is_refuted or abs(median_ms - current_ms) <= MAX_CLOCK_SKEW_MS:
+                district_ms = median_ms
+                error_ms = statistics.median_low(sample.error_ms for sample in counted)
+                self._local.confirm_wall_clock([round(self.get_monotonic_ms() + district_ms)])
         is_local_wrong = (
             district_ms is not None
             and abs(self._get_local_offset_ms() - district_ms) > CLOCK_TOLERANCE_MS + error_ms
@@ -230,6 +234,17 @@ class DistrictMonitor:
         if agreeing_count > committee.max_faulty or agreeing_count == len(samples) > 0:
             self._is_confirmation_awaited = False
             self._is_time_confirmed.set()
+
+
+def _is_time_refuted(samples: list[_Sample], offset_ms: float, validator_count: int) -> bool:
+    """Whether the clocks that differ from `offset_ms` are too many to be a wrong minority of all.
+
+    Skews alone may come from a vote among the connected validators, which a newly wrong minority can win.
+    They suffice only if most of the answers have the time `offset_ms`, and state that it is wrong.
+    """
+    agreeing = _find_agreeing_samples(samples, offset_ms)
+    skewed_count = sum(abs(sample.skew_ms) > MAX_CLOCK_SKEW_MS for sample in agreeing)
+    return 2 * (len(samples) - len(agreeing)) >= validator_count or 2 * skewed_count > len(samples)
 
 
 def _correct_samples(samples: list[_Sample], validator_count: int) -> list[_Sample]:
