@@ -37,4 +37,4 @@ Writing the outage into the tariff's limits would have been simpler, but those r
 tests after it, and `tests/market/test_grid_offer.py`. Its `test_offer_stands_if_the_agent_stops_in_a_solve_that_has_started_its_generator` replaces the case `held`, which switched the offer off to stand for a withdrawn one.
 
 **Still open:** The fix is in the stock agent. A connection whose own program signs no offer is still held, so the cases without an offer are back, and are expected to fail.
-In `test_silent_grid_connection_without_an_offer_fails_no_roll`, the roll with a surplus is published since [a grid's fallback is cut too](bug-untraded-rows-stop-plans.md), and the other case still fails. In `tests/market/test_imposed_limits.py`, 50 kW more load sets a price of 20 instead of 0.20.
+In `test_silent_grid_connection_without_an_offer_fails_no_roll`, the roll with a surplus is published since [a grid's fallback is cut too](bug-untraded-rows-stop-plans.md), and the other one since [that cut has no reserve](bug-fallback-cut-overshoots.md). In `tests/market/test_imposed_limits.py`, 50 kW more load sets a price of 20 instead of 0.20.

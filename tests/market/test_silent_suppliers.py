@@ -10,7 +10,6 @@ from gridquorum.simulation.events import DeviceOutage, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import CurtailableLoad, FixedLoad, Generator, Pv
-from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import GRID, create_limited_scenario
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import (
@@ -118,9 +117,7 @@ def test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll(at_minute,
     assert list_final_failures(district) == list_failures_beside_shiftable_load(at_minute) == []
 
 
-@pytest.mark.parametrize(
-    "at_minute", [16, pytest.param(76, marks=mark_known_bug("a grid connection without an offer is held"))]
-)
+@pytest.mark.parametrize("at_minute", [16, 76])
 @pytest.mark.usefixtures("disable_grid_offer")
 def test_silent_grid_connection_without_an_offer_fails_no_roll(at_minute):
     assert list_failures_beside_shiftable_load(at_minute) == []

@@ -7,13 +7,20 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.solve.admission import BidTable
-from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE
+from gridquorum.protocol.units import HEAT, HORIZON, MARKETS, PRICE_SCALE
 from gridquorum.simulation.events import SiteAttack, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import create_scenario
-from tests.market.plant_district import create_grid_site, create_load, create_site, list_final_failures
+from tests.market.plant_district import (
+    create_boiler_site,
+    create_grid_site,
+    create_load,
+    create_site,
+    list_final_failures,
+)
 
 WORKS, HELD_SITE = range(2)
 FAULTS = {
@@ -61,8 +68,10 @@ def test_untraded_row_neither_fails_a_roll_nor_displaces_a_bid(kind, loads_kw, m
     assert plan.first_interval == district.state.rolled_interval
     assert plan.power_w[WORKS, index, -3:] == pytest.approx(1000 * loads_kw[1], abs=2)
     cut_kw = np.abs(plan.power_w[HELD_SITE, index, -4] - plan.power_w[HELD_SITE, index, -3:]) / 1000
-    assert cut_kw == pytest.approx(112, abs=12)
-    assert np.argwhere(plan.is_cut[HELD_SITE]).tolist() == [[index, HORIZON + item] for item in (-3, -2, -1)]
+    assert cut_kw == pytest.approx(100, abs=1.5)  # The grid supplies 1 kW.
+    if fault != "stale" or not plan.rounds[HELD_SITE]:
+        cut_indexes = np.argwhere(plan.is_cut[HELD_SITE]).tolist()
+        assert cut_indexes == [[index, HORIZON + item] for item in (-3, -2, -1)]
     assert np.abs(plan.prices[index]).max() < PRICE_SCALE
 
 
@@ -95,3 +104,47 @@ def test_contradicting_site_is_held_without_refusing_the_bid_that_a_cut_makes_ro
     district.run_until(15.1)
     plan = district.state.schedule.plan
     assert (plan.rounds[4], plan.power_w[WORKS, 0, -1]) == (0, 300_000)
+
+
+@pytest.mark.parametrize("load_kw", [260, 200, 50])
+@pytest.mark.parametrize("kind", ["fixed", "curtailable", "backup"])
+def test_cut_of_the_only_supplier_leaves_the_load_supplied(kind, load_kw):
+    scenario = create_held_scenario("surplus", "heat", [FAULTS["silent"]], (300, load_kw))
+    works, held, _, grid = scenario.sites
+    if kind == "curtailable":
+        works = replace(works, devices=(CurtailableLoad("heat", "load", 1, 0.0, cost_per_kwh=3.0),))
+    backup_sites = [create_boiler_site(400, min_on_kw=150)] * (kind == "backup")
+    district = InProcessDistrict(replace(scenario, sites=(works, held, *backup_sites, grid)))
+    district.run_until(47)
+    plan = district.state.schedule.plan
+    assert list_final_failures(district) == []
+    assert pytest.approx(1000 * load_kw * np.tile([1, -1], (3, 1)), abs=500) == plan.power_w[:2, HEAT, -3:].T
+    assert np.abs(plan.prices[HEAT]).max() < PRICE_SCALE
+
+
+def test_cut_for_a_feeder_keeps_the_export_limit_of_its_parent():
+    scenario = create_held_scenario("feeder", "electricity", [FAULTS["silent"]], (100, 300))
+    works, held, supplier, _ = scenario.sites
+    engine = create_site("engine", Generator("electricity", "run", 0.05, min_kw="run"), electricity=(0, 600))
+    scenario.forecast.columns["run"] = np.where(np.arange(3 * HORIZON) > HORIZON, 590.0, 300.0)
+    feeders = (
+        FeederSpecification("main", FlowLimits(1000, 200)),
+        replace(scenario.feeders[0], parent="main"),
+    )
+    sites = works, held, replace(engine, feeder="main"), supplier, create_grid_site(1000, 1000)
+    district = InProcessDistrict(replace(scenario, sites=sites, feeders=feeders))
+    district.run_until(47)
+    assert list_final_failures(district) == []
+    assert district.state.schedule.plan.power_w[WORKS, 0, -3:] == pytest.approx(300_000, abs=2)
+
+
+@mark_known_bug("a balanced solve cuts a fallback only near the maximum price")
+@pytest.mark.parametrize("market", MARKETS)
+def test_untraded_row_sheds_no_load_at_a_scarcity_price(market):
+    scenario = create_held_scenario("feeder", market, [FAULTS["silent"]], (100, 300))
+    works = replace(scenario.sites[WORKS], devices=(CurtailableLoad(market, "load", 1, 0.0, cost_per_kwh=8),))
+    district = InProcessDistrict(replace(scenario, sites=(works, *scenario.sites[1:])))
+    district.run_until(47)
+    power_w = district.state.schedule.plan.power_w[:, MARKETS.index(market), -3:]
+    assert power_w[WORKS] == pytest.approx(300_000, abs=500)
+    assert power_w[HELD_SITE] == pytest.approx(90_000, abs=10_000)

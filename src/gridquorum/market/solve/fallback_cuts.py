@@ -20,7 +20,8 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, Int64A
 
 # For each attempt.
 MAX_FALLBACK_CUT_COUNT: Final = 3
-# A cut exceeds the overload by this fraction. With no room to spare, the price would stay at its maximum.
+# A further cut exceeds the excess by this fraction. With no room to spare, a price can stay at its maximum.
+# The first cut has no reserve, since no other site may be able to take it up.
 RESERVE_DIVISOR: Final = 8
 
 
@@ -53,8 +54,10 @@ def plan_fallback_cuts(solve: Solve, covered_count: int) -> Task | None:
         fallbacks_w = bids.held_w[sites] * is_covered[sites, :, None] * (np.arange(HORIZON) >= covered_count)
         # The revision replaces a stale bid by the held vector, which may add more than that bid has.
         signs, change_w = np.sign(excess_w[zone]), bids.held_w[sites] - bids.answers.power_w[sites]
-        added_w = ((change_w * is_covered[sites, :, None]).sum(0) * signs).clip(0)
-        shares_w = _share_excess(excess_w[zone] + added_w * signs, fallbacks_w)
+        added_w = (change_w * is_covered[sites, :, None]).sum(0) * signs
+        # An excess that it removes from a traded interval is none that a store has spread.
+        added_w = added_w.clip(-np.abs(excess_w[zone]) * (np.arange(HORIZON) < covered_count))
+        shares_w = _share_excess(excess_w[zone] + added_w * signs, fallbacks_w, bool(task.fallback_cuts_w))
         for site, cut_w in zip(sites.tolist(), shares_w, strict=True):
             if cut_w.any():
                 cuts_w[site], is_cut = cuts_w.get(site, 0) + cut_w, True
@@ -67,7 +70,7 @@ def apply_fallback_cuts(task: Task, held_w: Int64Array) -> None:
         held_w[site] -= cut_w.clip(held_w[site].clip(max=0), held_w[site].clip(0))
 
 
-def _share_excess(excess_w: Int64Array, fallbacks_w: Int64Array) -> Int64Array:
+def _share_excess(excess_w: Int64Array, fallbacks_w: Int64Array, has_reserve: bool) -> Int64Array:
     """Return each site's cut, in proportion to what its fallback adds to `excess_w`.
 
     A store spreads an overload over other intervals, so their excesses count too.
@@ -79,6 +82,6 @@ def _share_excess(excess_w: Int64Array, fallbacks_w: Int64Array) -> Int64Array:
         is_cut = is_in_direction & (total_w > 0)
         spread_w = (np.abs(excess_w) * (is_in_direction & ~is_cut)).sum(-1, keepdims=True)
         needed_w += is_cut * (spread_w // is_cut.sum(-1, keepdims=True).clip(1))
-    needed_w += needed_w // RESERVE_DIVISOR + MIN_TOLERANCE_W
+    needed_w += (needed_w // RESERVE_DIVISOR + MIN_TOLERANCE_W) * has_reserve
     shares_ppm = -(-np.minimum(needed_w, total_w) * PPM // total_w.clip(1))
     return np.asarray(-(-added_w * shares_ppm // PPM) * signs)
