@@ -13,4 +13,9 @@ A retry past the search deadline was overdue after its first block, which had on
 
 **Cost.** A repair does not use a narrow lagging site's flexibility beyond its last answer. A first bid costs an overdue solve a full round.
 
+**Second fix.** The second solves tester, a model, gave the kiosk 1 kW of heat from a 5 kW boiler, and the roll failed again. The kiosk was wide in heat, so the probes awaited it. Now only the markets of the sites with decisions count.
+That alone changed nothing. The kiosk also paces the search, whose price was still low when the repair began. A small duality gap made decisions with an imbalance of 21 kW count as feasible, so the repair ended unforced, and the later stages ran out of time.
+In paced rounds, an imbalance beyond the tolerance now counts as infeasible. At delays of 1.2, 1.4 and 1.8 s, the first change alone passed none, the second alone one, and both together all three.
+A slow site that is wide in a market with decisions is still awaited by every probe.
+
 **Tests.** `tests/market/test_slow_site_repairs.py`, and `test_first_bid_in_the_grace_period_counts_after_the_search_deadline` in `tests/market/test_grace.py`.

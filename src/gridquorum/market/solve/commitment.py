@@ -129,6 +129,9 @@ def _is_repair_due(topology: Topology, solve: Solve, scarce_prices: Int64Array) 
 
 def _create_repair(topology: Topology, solve: Solve, scarce_prices: Int64Array) -> Repair:
     staging, was_feasible, limits = solve.task.staging, _is_nearly_balanced(solve), scarce_prices.max(1)
+    if solve.tracker.is_paced(solve.stage):
+        # Paced rounds leave no time for a later stage to show that these decisions are infeasible.
+        was_feasible &= not solve.find_excesses(solve.search.balance_tolerance_w).any()
     sites = tuple(_sort_by_width(solve, np.array(staging.switching_sites, np.int64)).tolist())
     is_short = staging.relaxed_search is None or solve.correction is not None
     max_turn_count = MAX_SHORT_TURN_COUNT if is_short else MAX_TURN_COUNT
@@ -182,8 +185,10 @@ def find_unprobed_sites(old: Solve, staging: Staging) -> Mask:
     is_unprobed = old.tracker.find_sites(SiteState.LAGGING) & (staging.repair is not None)
     is_unprobed[list(staging.switching_sites)] = False
     width_w = old.bids.bounds_w.sum(2)
-    is_small = (WIDE_SITE_DIVISOR * width_w[is_unprobed].sum(0) <= width_w.sum(0)).all()
-    return np.asarray(is_unprobed & is_small)
+    is_small = WIDE_SITE_DIVISOR * width_w[is_unprobed].sum(0) <= width_w.sum(0)
+    # No probe changes a market in which no site with decisions trades.
+    is_probed = width_w[list(staging.switching_sites)].any(0)
+    return np.asarray(is_unprobed & is_small[is_probed].all())
 
 
 def _plan_probe(tree: FeederTree, solve: Solve) -> Task | None:
