@@ -6,7 +6,9 @@ HORIZON times the highest cost.
 1. Before an infeasible solve fails or contains a bid, its search continues with its scarce prices and their
    limit multiplied by RAISED_PRICE_FACTOR. A search that starts from such prices has that limit too.
 2. Without the time for that, the solve is only UNCONVERGED. A correction gives up relief instead.
-3. No price beyond MAX_PRICE is published. A plan whose prices are limited to it is provisional.
+3. An imbalance within the tolerance takes its price to any limit. That price is published, and starts the
+   next search, as at the ordinary limit.
+4. No price beyond MAX_PRICE is published. A plan whose prices are limited to it is provisional.
 """
 
 from typing import Final
@@ -39,8 +41,21 @@ def raise_prices(solve: Solve) -> Solve:
     return replace(solve, search=replace(solve.search, exchange=replace(exchange, requests=requests)))
 
 
+def lower_shortage_prices(solve: Solve, parameters: MarketParameters) -> Solve:
+    """Apply rule 3 in each market with a price at the raised limit, unless a feeder's premium reverses."""
+    max_price, zones = solve.exchange.max_price, solve.exchange.zones
+    if (prices := solve.search.prices) is None or max_price <= parameters.infeasible_price:
+        return solve
+    has_shortage = (np.abs(prices) >= max_price).any((0, 2), keepdims=True)
+    is_scarce = has_shortage & (SCARCE_PRICE_DIVISOR * np.abs(prices) > max_price)
+    lowered = np.where(is_scarce, prices // RAISED_PRICE_FACTOR, prices)
+    if (np.sign(zones.compute_premiums(lowered)) * np.sign(zones.compute_premiums(prices)) < 0).any():
+        return solve
+    return replace(solve, search=replace(solve.search, prices=lowered))
+
+
 def limit_published_prices(solve: Solve) -> Solve:
-    """Apply rule 3. Billing's integers hold no higher price."""
+    """Apply rule 4. Billing's integers hold no higher price."""
     if (prices := solve.search.prices) is None or np.abs(prices).max() <= MAX_PRICE:
         return solve
     search = replace(solve.search, prices=prices.clip(-MAX_PRICE, MAX_PRICE), verdict=Verdict.PROVISIONAL)
