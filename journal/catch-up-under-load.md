@@ -42,3 +42,18 @@ Each row is one run of `benchmarks.catch_up` with two minutes of downtime, on a 
 | 4,000 | 4 (1) | 4 | Crash | 4.1 s | 68 s | 753, 799 and 829 ms |
 
 At 400 sites and 20 Mbit/s, the solve of 200 rounds in which a validator caught up took 43 s, as it did while that one stayed down. A validator that restored the quorum 120 blocks behind let the ledger resume after 4.3 s.
+
+## At full size
+
+Ten of 31 validators, the leader among them, were down for two minutes after two minutes of solves. Each row is one run of `python -m benchmarks.catch_up --seed 9151` at 10316f10, with all processes on an idle machine of 32 AMD EPYC cores without AVX-512 IFMA.
+Every run exited 0: the solves did not pause until all voted, and all were published. This benchmark compares the replicas, but checks no schedule against a central solve.
+
+| Sites and options | Blocks missed | All vote after | Target | History after | A round while they were down, while catching up, and during the backfill |
+| --- | --- | --- | --- | --- | --- |
+| 400 | 1,177 | 3.9 s | 10 s: met | 121 s | 102, 149 and 114 ms |
+| 400, `--mode wipe` | 1,207 | 4.8 s | 10 s: met | 171 s | 99, 145 and 108 ms |
+| 4,000, `--sites 4000 --min-rounds 40 --max-voting-s 20` | 167 | 9.4 s | 20 s: met | 125 s | 729, 857 and 716 ms |
+
+- The target that a catch-up slows the rounds by at most a tenth was missed: they took 46%, 46% and 18% longer until all voted. Ten processes start on the shared cores in those seconds, and these runs do not separate that from the cost of serving them. During the backfill the changes were +12%, +9% and -2%.
+- The last solve ended about 90 to 110 s after the return, so every backfill finished on an idle ledger. Its time under uninterrupted load needs a larger `--observation-s`, and was not measured.
+- Longer runs before the fault, a wipe at 4,000 sites and 40,000 sites were not measured.
