@@ -299,11 +299,8 @@ def test_false_energy_between_a_record_and_a_reading_opens_a_case(seed, silent_m
     assert settle_silent_exchange(seed, 0, silent_minutes, records, hidden_fraction=0.5).findings
 
 
-def test_record_cannot_name_a_time_in_a_final_day():
-    district = District(0)
-    days = settle_district(district).days
-    with pytest.raises(ValueError, match="precedes the first open interval"):
-        open_days.install_meter(days, district.describe_meter(0, DAY_MS - 1, has_opening=False))
+def test_installation_cannot_end_in_a_final_day():
+    days = settle_district(District(0)).days
     with pytest.raises(ValueError, match="precedes the first open interval"):
         open_days.remove_meter(days, 0, START_MS + DAY_MS - 1, None)
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit.cases import list_flags
 from gridquorum.market.credit.meter_cases import RULE_SILENT_METER
+from gridquorum.market.settlement import open_days
 from gridquorum.market.settlement.clearing import _compute_term_debts
 from gridquorum.protocol.cases import MeteredService, MeterService
 from gridquorum.protocol.changes import MeteredJoin, SiteExit, SiteJoin
@@ -13,7 +14,7 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
 from tests.audit.statements import check_statement, open_reader, shorten_days, skip_intervals
 from tests.known_bugs import mark_known_bug
-from tests.market.final_days import finalize_days
+from tests.market.final_days import FinalDays, finalize_days
 from tests.membership.changing_district import DRAWN_WH, create_meter_card, create_site_card, start_district
 from tests.membership.test_terms import apply_change
 
@@ -33,6 +34,19 @@ def start_unconfirmed_district():
     district = start_district()
     del district.meters[0], district.meters["check"]
     return district
+
+
+def collect_final_days(monkeypatch):
+    """The result receives the output of each later step of a final run."""
+    published, advance_run = FinalDays(), open_days.advance_run
+
+    def record_step(*arguments):
+        run, history, output = advance_run(*arguments)
+        published.add_output(output)
+        return run, history, output
+
+    monkeypatch.setattr(open_days, "advance_run", record_step)
+    return published
 
 
 def sum_final_wh(district, site):
@@ -76,6 +90,44 @@ def test_exchange_bills_the_new_meters_queue_although_the_old_gateway_repeats_it
     skip_intervals(district, 1)
     expected_wh = running_count * DRAWN_WH + unsigned_wh + len(boundaries) * 7_000
     assert sum_final_wh(district, SITE) - earlier_wh == pytest.approx(expected_wh, abs=20)
+    check_statement(open_reader(tmp_path / "copy", district.seal_ledger(), SITE), SITE)
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+@pytest.mark.parametrize("has_registers", [False, True])
+@pytest.mark.parametrize("delay_count", [16, 23])
+def test_exchange_that_names_a_final_day_bills_the_new_meters_energy_once(
+    delay_count, has_registers, is_confirmed, tmp_path, monkeypatch
+):
+    """The old gateway repeats its last value, so no day waits for the record."""
+    shorten_days(monkeypatch, 6)
+    district = start_district()
+    if not is_confirmed:
+        district.step_by_meter = dict.fromkeys((0, "check"), DRAWN_WH)
+    earlier_wh, first_interval = sum_final_wh(district, SITE), district.get_interval()
+    published = collect_final_days(monkeypatch)
+    time_ms, (last_wh, _) = first_interval * INTERVAL_MS, district.meters[SITE]
+    district.step_by_meter[SITE] = 0
+    skip_intervals(district, delay_count)
+    assert district.state.settlement.days.first_open_interval > first_interval
+    fields = district.height, SITE, 0, create_meter_card("new"), time_ms
+    registers_wh = (last_wh, 0, 0, 0), (500 + DRAWN_WH, 0, 0, 0)
+    service = MeteredService(*fields, *registers_wh) if has_registers else MeterService(*fields)
+    signers = ("owner", SITE), ("feeder", 0)
+    assert district.list_reasons([district.sign_with(service, *signer) for signer in signers]) == []
+    repeated = district.sign_with(replace(service, service_count=1), "owner", SITE)
+    assert district.list_reasons([repeated]) == [Reason.REPLAY]
+    del district.meters[SITE]
+    others, district.meters = district.meters, {"new": (500, ZERO_DIGEST)}
+    boundaries = range(first_interval, district.get_interval() + 1)
+    queue = [entry for item in boundaries for entry in district._sign_readings(item * INTERVAL_MS)]
+    assert not district.commit(queue, elapsed_ms=2000).rejections
+    district.meters |= others
+    skip_intervals(district, 18)
+    final = finalize_days(district.state, published)
+    assert final.sum_energy_wh(SITE) - earlier_wh == (delay_count + 18) * DRAWN_WH
+    if is_confirmed:
+        assert abs(final.history.suspense.balances_micros).max() < 100  # The mean price is rounded.
     check_statement(open_reader(tmp_path / "copy", district.seal_ledger(), SITE), SITE)
 
 

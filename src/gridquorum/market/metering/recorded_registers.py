@@ -2,7 +2,9 @@
 
 from collections.abc import Sequence
 
-from gridquorum.market.metering.installations import UNKNOWN_REGISTER_WH, Anchors, Installations
+import numpy as np
+
+from gridquorum.market.metering.installations import NEVER_MS, UNKNOWN_REGISTER_WH, Anchors, Installations
 from gridquorum.market.metering.meter_table import (
     BASE,
     LAST_ADVANCE_MS,
@@ -19,9 +21,11 @@ from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 def are_registers_applied(installations: Installations, service: MeterService) -> bool:
     """Whether the meter's `installations` have every register that `service` states, at its time."""
+    # An installation whose successor starts in a final day is stored as ending with the final days.
+    ends_ms = np.minimum(installations.ends_ms, np.append(installations.starts_ms[1:], NEVER_MS))
     ends = (
         (get_opening_registers_wh(service), installations.opening_registers_wh, installations.starts_ms),
-        (get_closing_registers_wh(service), installations.closing_registers_wh, installations.ends_ms),
+        (get_closing_registers_wh(service), installations.closing_registers_wh, ends_ms),
     )
     # An end at the start of the first open day is stored 1 ms later.
     return all(

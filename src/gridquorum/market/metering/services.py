@@ -8,7 +8,11 @@ from gridquorum.market.membership.approvals import add_approval, is_quorum, list
 from gridquorum.market.metering.installations import Anchors, Installations
 from gridquorum.market.metering.meter_table import BASE, LAST_ADVANCE_MS, TIME_MS
 from gridquorum.market.metering.metering import Metering, apply_service
-from gridquorum.market.metering.recorded_registers import are_registers_applied, is_closing_possible
+from gridquorum.market.metering.recorded_registers import (
+    are_registers_applied,
+    find_closing_registers_wh,
+    is_closing_possible,
+)
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.cases import MeteredService, MeterService, get_closing_registers_wh
 from gridquorum.protocol.encoding import PublicKey
@@ -64,8 +68,10 @@ def approve_service(
         is_larger and signer not in topology.validator_owner_keys
     ) or service.time_ms > time_ms + MAX_CLOCK_SKEW_MS:
         return Reason.OUT_OF_BOUNDS
-    start_ms = find_start_ms(metering, index, service, open_times_ms)
-    if isinstance(service, MeteredService) and (start_ms != service.time_ms or start_ms not in open_times_ms):
+    start_ms = find_start_ms(metering, index, service, installations.starts_ms.item(-1), open_times_ms)
+    if isinstance(service, MeteredService) and (
+        start_ms != service.time_ms or start_ms >= open_times_ms.stop
+    ):
         return Reason.OUT_OF_BOUNDS
     if not is_closing_possible(metering.table[index], anchors, service):
         return Reason.IMPLAUSIBLE_REGISTER
@@ -87,15 +93,23 @@ def approve_service(
     )
 
 
-def find_start_ms(metering: Metering, index: int, service: MeterService, open_times_ms: range) -> int:
-    """Return when the next installation can begin. Registers in `service` bind it to the record's time."""
-    if service.card.key == metering.meters[index].card.key:
-        # The accepted readings stay with the old installation, so a new one must begin after them.
-        is_bound, column = service.time_ms < open_times_ms.stop - 1, BASE + TIME_MS
-    else:
+def find_start_ms(
+    metering: Metering, index: int, service: MeterService, installed_ms: int, open_times_ms: range
+) -> int:
+    """Return when the next installation can begin. Registers in `service` bind it to the record's time.
+
+    The current one has begun at `installed_ms`.
+    """
+    row, is_exchange = metering.table[index], service.card.key != metering.meters[index].card.key
+    if is_exchange:
         # The old meter keeps the energy that it has counted, but not the time in which it stood still.
         is_bound, column = not isinstance(service, MeteredService), LAST_ADVANCE_MS
-    last_ms = int(metering.table[index, column])
-    return max(
-        last_ms + 1 if is_bound and last_ms > service.time_ms else service.time_ms, open_times_ms.start
-    )
+    else:
+        # The accepted readings stay with the old installation, so a new one must begin after them.
+        is_bound, column = service.time_ms < open_times_ms.stop - 1, BASE + TIME_MS
+    last_ms = row.item(column)
+    start_ms = max(last_ms + 1 if is_bound and last_ms > service.time_ms else service.time_ms, installed_ms)
+    # Closing registers refund what final days have estimated since `start_ms`, so nothing is billed twice.
+    if is_exchange and last_ms <= start_ms and find_closing_registers_wh(row, service, start_ms) is not None:
+        return start_ms
+    return max(start_ms, open_times_ms.start)

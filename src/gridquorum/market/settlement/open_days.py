@@ -112,11 +112,9 @@ def create_open_days(
 
 
 def install_meter(old: OpenDays, meter: NewMeter) -> OpenDays:
-    """Add an installation, with the next index. Only with opening registers can it start in a final day."""
+    """Add an installation, with the next index. Its energy in final days becomes late energy."""
     installations, anchors = create_installations([meter])
-    if meter.opening_registers_wh is None:
-        _check_open_time(old, meter.start_ms)
-    elif (past_count := old.first_open_interval - meter.start_ms // INTERVAL_MS) > 0:
+    if (past_count := old.first_open_interval - meter.start_ms // INTERVAL_MS) > 0:
         anchors = _estimate_final_days(old, anchors, past_count)
     meters = replace(old.history.meters, anchors=append_rows(old.history.meters.anchors, anchors))
     return replace(
@@ -140,7 +138,7 @@ def remove_meter(
 
 
 def record_opening(old: OpenDays, installation: int, registers_wh: Sequence[int]) -> OpenDays:
-    """`installation` starts in an open day, and its record has stated no registers."""
+    """No final run has billed `installation`, and its record has stated no registers."""
     anchors = old.history.meters.anchors
     opening_wh, anchors_wh = old.installations.opening_registers_wh.copy(), anchors.registers_wh.copy()
     opening_wh[installation].flat = anchors_wh[installation].flat = registers_wh

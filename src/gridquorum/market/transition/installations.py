@@ -14,6 +14,7 @@ from gridquorum.market.metering.meter_table import (
     METERING_START_MS,
 )
 from gridquorum.market.metering.metering import AcceptedReadings
+from gridquorum.market.metering.pages import REGISTERS_WH, TIME_MS
 from gridquorum.market.metering.recorded_registers import find_closing_registers_wh
 from gridquorum.market.metering.services import approve_service, find_start_ms
 from gridquorum.market.metering.usage import END_MS, START_MS, cut_spans
@@ -32,9 +33,15 @@ def install_meter(
     state: State, meter: int, start_ms: int, opening_registers_wh: Sequence[int] | None
 ) -> State:
     """Without opening registers, it starts no earlier than the first open day."""
-    days, metering = state.settlement.days, state.metering
     if opening_registers_wh is None:
-        start_ms = max(start_ms, days.first_open_interval * INTERVAL_MS)
+        start_ms = max(start_ms, state.settlement.days.first_open_interval * INTERVAL_MS)
+    return _add_installation(state, meter, start_ms, opening_registers_wh)
+
+
+def _add_installation(
+    state: State, meter: int, start_ms: int, opening_registers_wh: Sequence[int] | None
+) -> State:
+    days, metering = state.settlement.days, state.metering
     new_meter = describe_meter(state.roster.topology, meter, metering.meters[meter].card, start_ms)._replace(
         resolutions_wh=metering.table[meter, CARD_RESOLUTIONS_WH:MAX_AGES_MS].tolist(),
         opening_registers_wh=opening_registers_wh,
@@ -68,14 +75,15 @@ def apply_service(
     metering = approve_service(topology, old, *records, open_times_ms, signer, service, time_ms, height)
     if isinstance(metering, Reason):
         return metering
-    state, start_ms = replace(state, metering=metering), find_start_ms(old, meter, service, open_times_ms)
+    state = replace(state, metering=metering)
+    start_ms = find_start_ms(old, meter, service, first_ms, open_times_ms)
     if metering.service_count == old.service_count or start_ms > end_ms:
         return state
     closing_wh = find_closing_registers_wh(old.table[meter], service, start_ms)
-    days = open_days.remove_meter(days, installation, start_ms, closing_wh)
+    days = open_days.remove_meter(days, installation, max(start_ms, open_times_ms.start), closing_wh)
     if start_ms == end_ms:
         return _replace_days(state, days)
-    state = install_meter(_replace_days(state, days), meter, start_ms, get_opening_registers_wh(service))
+    state = _add_installation(_replace_days(state, days), meter, start_ms, get_opening_registers_wh(service))
     return state if end_ms == NEVER_MS else remove_departing_meter(state, meter)
 
 
@@ -92,6 +100,7 @@ def record_readings(state: State, accepted: AcceptedReadings) -> State:
     )
     is_counted &= columns.times_ms <= days.installations.ends_ms[installations]
     if is_counted.any():
+        days = _open_backdated_installations(days, installations[is_counted], rows[is_counted])
         days = open_days.add_readings(days, installations[is_counted], rows[is_counted])
     return _replace_days(state, days)
 
@@ -147,6 +156,23 @@ def _interpolate_ends(state: State, accepted: AcceptedReadings, installations: I
         if ends_ms[row] > open_ms and _is_unknown(table.closing_registers_wh[installations[row]]):
             registers_wh = _interpolate_registers(accepted, row, ends_ms[row])
             days = open_days.remove_meter(days, installations.item(row), ends_ms.item(row), registers_wh)
+    return days
+
+
+def _open_backdated_installations(days: OpenDays, installations: Int64Array, rows: Int64Array) -> OpenDays:
+    """Pages drop the readings of final days, so the first one stands in for missing opening registers.
+
+    `rows` has the columns of `pages.py`. An estimate that a final run bills for that time stands instead.
+    """
+    times_ms, anchors = rows[:, TIME_MS], days.history.meters.anchors
+    running_count = len(days.run.opening_anchors.times_ms) if days.run else 0
+    is_first = (times_ms < days.first_open_interval * INTERVAL_MS) & (installations >= running_count)
+    is_first &= days.reported_until_ms[installations] == 0
+    for installation in np.unique(installations[is_first]).tolist():
+        if _is_unknown(anchors.registers_wh[installation]) and not anchors.billed_wh[installation].any():
+            own_rows = rows[installations == installation]
+            registers_wh = own_rows[own_rows[:, TIME_MS].argmin(), REGISTERS_WH].tolist()
+            days = open_days.record_opening(days, installation, registers_wh)
     return days
 
 
