@@ -124,3 +124,42 @@ def test_wrong_clock_is_corrected_at_any_supported_round_trip(create_cluster, sk
     set_skew(cluster.hosts[2:3], skew_ms)
     cluster.scheduler.run_for(6000)
     check_district_time(cluster, cluster.hosts[:3])
+
+
+def start_cluster_with_one_way_delay(create_cluster, is_upward_slow, skew_ms):
+    cluster = create_cluster(min_round_count=200)
+    run_to_height(cluster, 4)
+    cluster.hosts[3].crash(restart_delay_ms=FOREVER_MS)
+    hosts = cluster.hosts[:3]
+    set_skew(hosts[2:], skew_ms)
+
+    def get_delay_ms(sender, receiver, message):
+        is_peer_link = sender in hosts and receiver in hosts
+        return 2700 * (is_peer_link and (sender.index < receiver.index) == is_upward_slow)
+
+    cluster.network.conditions.append(get_delay_ms)
+    return cluster
+
+
+@pytest.mark.parametrize("skew_ms", [0, 30_000])
+@pytest.mark.parametrize("is_upward_slow", [False, True])
+def test_delay_in_one_direction_neither_moves_a_right_clock_nor_halts_the_ledger(
+    create_cluster, is_upward_slow, skew_ms
+):
+    cluster = start_cluster_with_one_way_delay(create_cluster, is_upward_slow, skew_ms)
+    # The estimates of the round trips follow the change gradually.
+    cluster.scheduler.run_for(30_000)
+    for _ in range(4):
+        height = cluster.ledger.height
+        cluster.scheduler.run_for(10_000)
+        assert cluster.ledger.height > height
+    for host in cluster.hosts[: 2 if skew_ms else 3]:
+        assert host.node.clock.get_time_ms() == pytest.approx(cluster.scheduler.time_ms, abs=500)
+        assert HealthTracker(host.node).get_clock_skew_ms() == pytest.approx(0, abs=500)
+
+
+@pytest.mark.xfail(strict=True, reason="the estimate of the round trip lags, so a proposal arrives too old")
+def test_sudden_delay_in_one_direction_stalls_no_block(create_cluster):
+    cluster = start_cluster_with_one_way_delay(create_cluster, is_upward_slow=False, skew_ms=0)
+    height = cluster.ledger.height
+    wait_until(cluster, "a block", 10_000, lambda: cluster.ledger.height > height)

@@ -27,6 +27,8 @@ CATCH_UP_RATE: Final = 0.5
 # which its round trip may exceed the link's.
 MAX_SAMPLE_DELAY_MS: Final = 1000.0
 MAX_SAMPLE_AGE_MS: Final = 5000.0
+# Added to a sample's error, for the differences between right clocks.
+SAMPLE_ERROR_MARGIN_MS: Final = 100.0
 
 
 class _Sample(NamedTuple):
@@ -37,6 +39,8 @@ class _Sample(NamedTuple):
     ledger_offset_ms: float
     # Negative infinity without an estimate, since a step ahead cannot be undone.
     estimate_offset_ms: float
+    # Half of the round trip, all of which one direction may take.
+    error_ms: float = 0.0
 
 
 class _Median:
@@ -61,6 +65,8 @@ class DistrictClock:
         # The latest median of the clocks minus the monotonic time, and the own clock's lead over it then.
         self._estimate_offset_ms, self._skew_ms = -inf, 0
         self._clock_median = self._ledger_median = _Median([])
+        # A median within this of the own time may be due to the links' asymmetry alone.
+        self._error_ms = 0.0
         self._expiry_ms = float("inf")
         # The least ledger time is this plus CATCH_UP_RATE times the monotonic time.
         self._floor_offset_ms = float("-inf")
@@ -73,7 +79,8 @@ class DistrictClock:
         own_ms = self.get_own_time_ms()
         median_ms = self._ledger_median.get_time_ms(own_ms, now_ms)
         # The samples' errors would only add noise to clocks that agree.
-        return own_ms if abs(own_ms - median_ms) <= CLOCK_TOLERANCE_MS // 2 else median_ms
+        tolerance_ms = max(self._error_ms, CLOCK_TOLERANCE_MS // 2)
+        return own_ms if abs(own_ms - median_ms) <= tolerance_ms else median_ms
 
     def get_own_time_ms(self) -> int:
         """Return the ledger time that this validator reports to its peers."""
@@ -85,7 +92,9 @@ class DistrictClock:
         now_ms = self._update_medians()
         if len(self._samples) < self._min_sample_count:
             return None
-        return self._clock_median.get_time_ms(self.local.get_time_ms(), now_ms)
+        own_ms = self.local.get_time_ms()
+        median_ms = self._clock_median.get_time_ms(own_ms, now_ms)
+        return own_ms if CLOCK_TOLERANCE_MS < abs(own_ms - median_ms) <= self._error_ms else median_ms
 
     def get_estimate_ms(self) -> int | None:
         """Return the latest median of the clocks, plus the time since; None if there has been none."""
@@ -115,14 +124,15 @@ class DistrictClock:
 
     def record_status(self, peer: int, status: Status, link_round_trip_ms: float, now_ms: float) -> None:
         round_trip_ms = inf if status.echo_us is None else now_ms - status.echo_us / 1000
-        max_round_trip_ms = min(link_round_trip_ms, 1000 * MAX_ROUND_TRIP_S) + MAX_SAMPLE_DELAY_MS
-        if -MAX_SAMPLE_DELAY_MS <= round_trip_ms <= max_round_trip_ms:
+        link_round_trip_ms = min(link_round_trip_ms, 1000 * MAX_ROUND_TRIP_S)
+        if -MAX_SAMPLE_DELAY_MS <= round_trip_ms <= link_round_trip_ms + MAX_SAMPLE_DELAY_MS:
             offset_ms = status.time_ms - (now_ms - round_trip_ms / 2)
             self._samples[peer] = _Sample(
                 now_ms + MAX_SAMPLE_AGE_MS,
                 offset_ms,
                 offset_ms + status.ledger_lead_ms,
                 -inf if status.estimate_lead_ms is None else offset_ms + status.estimate_lead_ms,
+                min(round_trip_ms, 1000 * MAX_ROUND_TRIP_S) / 2,
             )
             self._expiry_ms = now_ms
 
@@ -136,6 +146,7 @@ class DistrictClock:
             self._clock_median = self._ledger_median = _Median([])
             return now_ms
         clock_ms, samples = self.local.get_time_ms(), list(self._samples.values())
+        self._error_ms = median_low([item.error_ms for item in samples] or [0.0]) + SAMPLE_ERROR_MARGIN_MS
         if absent_count := self._validator_count - 1 - len(samples):
             own = _Sample(inf, clock_ms - now_ms, self.get_own_time_ms() - now_ms, self._estimate_offset_ms)
             samples += absent_count * [self._choose_substitute([own, *samples])]

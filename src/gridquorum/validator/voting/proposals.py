@@ -10,6 +10,7 @@ from typing import Final
 from gridquorum import market
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S
 from gridquorum.protocol.blocks import Context
 from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS
 from gridquorum.protocol.votes import VoteKind
@@ -95,7 +96,10 @@ class Proposer:
             return None
         self._proposed_view = view
         self._dissemination.retain_proposed(batches)
-        time_ms = timer.time_ms + max(round(self._pacemaker.round_trip_ms / 2) - MAX_AGE_AT_ARRIVAL_MS, 0)
+        round_trip_ms = self._pacemaker.round_trip_ms
+        # One direction may take all of a supported round trip.
+        delay_ms = (round_trip_ms + min(round_trip_ms, 1000 * MAX_ROUND_TRIP_S)) / 2
+        time_ms = timer.time_ms + max(round(delay_ms) - MAX_AGE_AT_ARRIVAL_MS, 0)
         context = Context(
             simplex.committee.epoch,
             view,
