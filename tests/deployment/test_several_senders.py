@@ -50,7 +50,22 @@ def read_step(store, data):
         ('timezone = "UTC"', "Time (UTC+0),base", "{0:.19},{2}"),
         ('units = { base = "kw" }', "Load in kW\nTotal energy (kWh);4800\ntimestamp;base", "{0};{2}"),
         ("", "Total energy (kWh);4800\ntimestamp;base", "{0};{2}"),
-        ("", "Annual consumption: 876 MWh\ntimestamp;base", "{0};{2}"),
+        *(
+            ("", f"{title}\ntimestamp;base", "{0};{2}")
+            for title in (
+                "Annual consumption: 876 MWh",
+                "Total energy;4800;kWh",
+                "Energy in kWh;;4800",
+                "Meter;Total (kWh)\nM-17;4800",
+                "Site: Central WH",
+                "Tariff;25;ct/kWh",
+            )
+        ),
+        ('units = { base = "kw" }', "Battery in kWh\ntimestamp;base", "{0};{2}"),
+        *(
+            ('timezone = "UTC"', f"{title}\ntimestamp;base", "{0:.19};{2}")
+            for title in ("Local time (converted from CET)", "Time series: wet process line")
+        ),
         ('units = { base = "kwh" }', "timestamp,base\n,kW", "{0},{2}"),
         ('units = { base = "kwh" }', "timestamp,base,unit", "{0},{2},kW"),
     ],

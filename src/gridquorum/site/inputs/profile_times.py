@@ -60,8 +60,11 @@ _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": 
 _ZONE_ABBREVIATION = re.compile(r"(a[cew]|ak|nz|[acehmnp])[sd]t|bst|[ce]est|ist|[jk]st|hkt|msk|sast")
 _NAMED_OFFSET = re.compile(r"(?:UTC|GMT) ?([-+\N{MINUS SIGN}]) ?(\d\d?)(?::?(\d\d))?", re.IGNORECASE)
 _IANA_NAME = re.compile(r"[A-Z]\w+(?:/[A-Z][\w-]+)+")
-_TIME_TITLE = re.compile(r"\b(?:time|zeit|tijd)", re.IGNORECASE)
-_TITLE_TIME_OF_DAY = re.compile(r"(?<![-+\d])\d\d?:\d\d")
+# Other titles mention a zone for the export's own time, or to say that the rows are not in it.
+_ZONE_TITLE = re.compile(
+    r"\W*(?i:(?:all )?(?:times|timestamps)(?: are)? in |(?:time ?zone|zeitzone|tijdzone)\W+)"
+    rf"(UTC|GMT|CET|MEZ|{_IANA_NAME.pattern})\W*"
+)
 _DAY = datetime.timedelta(days=1)
 
 
@@ -150,10 +153,8 @@ def choose_time_column(
 
 
 def _find_title_zone(titles: Sequence[str]) -> str | ZoneHint | None:
-    """A title with a time of day gives the zone of that time, such as the export's."""
-    lines = (line for line in titles if _TIME_TITLE.search(line) and not _TITLE_TIME_OF_DAY.search(line))
-    zones = (_find_zone(line.strip(), set(re.findall(r"[a-z]+", line.lower()))) for line in lines)
-    return next(filter(None, zones), None)
+    match = next(filter(None, map(_ZONE_TITLE.fullmatch, titles)), None)
+    return match and _find_zone(match[1], {match[1].lower()})
 
 
 def _agrees_with(path: Path, stated: str | ZoneHint, declared: ZoneInfo) -> bool:

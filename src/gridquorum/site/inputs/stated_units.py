@@ -15,14 +15,15 @@ _UNIT_COLUMN: Final = re.compile(
 )
 # A title's other units, such as `W` or `%`, are as likely to be words or labels.
 _TITLE_UNIT: Final = re.compile(
-    r"(?P<figure>\d ?)?(?P<mark>\bin |[(\[])?(?<![^\W\d])"
-    r"(?P<unit>(?:[^\W\d]+|[€$£¢])\.? ?(?:/|\bper) ?[km]wh|[km]?wh|[km]w)\b",
+    r"(?P<mark>\bin |\b(?:units?|einheit|eenheid)\W+)?(?<![^\W\d])"
+    r"(?P<unit>(?:[^\W\d]+|[€$£¢])\.? ?(?:/|\bper) ?[km]wh|[km]wh|(?-i:Wh)|[km]w)\b",
     re.IGNORECASE,
 )
-# After the unit of a total or a rating, as in `Total (kWh);4800`. A date is no such figure.
-_FOLLOWING_FIGURE: Final = re.compile(r"[)\]\" ]*[:;,=|\t][\" ]*(?!\d+[-./]\d+[-./]\d)[-+]?\d")
-# Without `in` or a bracket, a unit must end its cell, since `kWh meter` states none.
-_CELL_END: Final = re.compile(r"\.?\s*(?:$|[/;,|\t\"])")
+# After the unit of a total or a rating, as in `Total in kWh;4800`. A date is no such figure.
+_FOLLOWING_FIGURE: Final = re.compile(r"[)\]\"\s:;,=|]+(?!\d+[-./]\d+[-./]\d)[-+]?\d")
+# Without `in` or `unit`, a unit must end a title of one cell that has no number.
+_PLAIN_TITLE_START: Final = re.compile(r"(?!.*(?:total|summe|annual|jahres))[^\d;,|\t]*", re.IGNORECASE)
+_PLAIN_TITLE_END: Final = re.compile(r"(?:/ ?15 ?min)?[)\].\"\s;,|]*")
 _TITLE_UNITS: Final = ("wh", "kwh", "mwh", "kw", "mw", "per_mwh", "cent_per_kwh")
 _UNIT_SUFFIX: Final = re.compile(r"(?:_?(?:[km]?wh?|eur|usd|gbp|chf|ct|cent|per|in|m2|pct|percent))+")
 
@@ -34,6 +35,7 @@ class Statement(NamedTuple):
     cell: str
     # The normalized name of its column; None if the file does not say which one it concerns.
     column_key: str | None = None
+    is_title: bool = False
 
 
 def find_unit_columns(header: Sequence[str], value_indexes: Mapping[str, int]) -> dict[int, str | None]:
@@ -49,10 +51,15 @@ def list_title_statements(source: str, lines: Sequence[str]) -> list[Statement]:
     for number, line in enumerate(lines, start=1):
         for match in _TITLE_UNIT.finditer(line):
             text, end = re.sub(r"(?i) ?\bper ?", "/", match["unit"]), match.end()
-            is_figure = (match["figure"] and not match["mark"]) or _FOLLOWING_FIGURE.match(line, end)
-            is_marked = match["mark"] or _CELL_END.match(line, end)
-            if is_marked and not is_figure and _parse_cell(text) in _TITLE_UNITS:
-                statements.append(Statement(f"{source}, line {number}", text))
+            if match["mark"]:
+                is_stated = not _FOLLOWING_FIGURE.match(line, end)
+            else:
+                is_stated = bool(
+                    _PLAIN_TITLE_START.fullmatch(line, 0, match.start())
+                    and _PLAIN_TITLE_END.fullmatch(line, end)
+                )
+            if is_stated and _parse_cell(text) in _TITLE_UNITS:
+                statements.append(Statement(f"{source}, line {number}", text, is_title=True))
     # Values are in kW by default, so that unit matters only as a contradiction.
     return statements if any(_parse_cell(item.cell) != "kw" for item in statements) else []
 
@@ -64,7 +71,8 @@ def choose_unit(
     if (declared := layout.get_unit(name)) is None:
         return (unit := _find_stated_unit(name, statements, column_count)), unit is not None
     if layout.is_shared:
-        # The declaration has seen the name. It also settles what the file leaves unclear.
+        # The declaration has seen the name. It also settles what the file leaves unclear, as a title does.
+        statements = [item for item in statements if not item.is_title]
         with suppress(InputError):
             if (unit := _find_stated_unit(name, statements, column_count)) not in (
                 None,
