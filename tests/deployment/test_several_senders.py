@@ -61,6 +61,8 @@ def read_step(store, data):
                 "Tariff;25;ct/kWh",
             )
         ),
+        ("", "timestamp;base;Energy;Unit", "{0};{2};25;kWh"),
+        ("", "timestamp;base;Unit;Energy;Unit", "{0};{2};kW;25;kWh"),
         ('units = { base = "kw" }', "Battery in kWh\ntimestamp;base", "{0};{2}"),
         *(
             ('timezone = "UTC"', f"{title}\ntimestamp;base", "{0:.19};{2}")
@@ -103,6 +105,11 @@ def test_price_unit_in_a_title_is_applied(root, title, factor):
     store.accept("test", create_file(START, base=[0.5] * 200, buy=[0.2] * 200), START)
     store.accept("test", create_step(f"Prices in {title}\ntimestamp,buy", "{0},{2}".format), START)
     assert store.forecast.get_series("buy", STEP_INTERVAL, 1) == pytest.approx([factor])
+
+
+def test_title_that_may_mean_an_unused_column_is_refused(root):
+    with pytest.raises(InputError, match="unclear which column"):
+        read_step(load_store(root), create_step("Energy in kWh\ntimestamp,base,energy", "{0},{2},25".format))
 
 
 def test_titles_with_two_units_are_refused(root):

@@ -11,6 +11,7 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.simulated_core import create_controller
 from gridquorum.site import specification as spec
 from gridquorum.site.control.messages import Measurement, Override
+from gridquorum.site.control.records import TimedControls
 from gridquorum.site.fleet.grouping import MAX_LANE_COUNT
 from tests.fleet.depots import Depot, create_expected, create_vehicle, draw_vehicles, get_time
 from tests.known_bugs import mark_known_bug
@@ -227,6 +228,17 @@ def test_override_warns_of_the_energy_that_the_vehicle_then_lacks(power_kw, end_
     warned_kwh = sum(float(item.split("will lack ")[1].split()[0]) for item in warnings)
     depot.run_until(235)
     assert warned_kwh == pytest.approx(100 - depot.delivered_kwh.get("a", 0), abs=0.1)
+
+
+def test_limiters_adjustment_is_the_vehicles_power_beside_an_unreachable_charger():
+    depot = Depot(TRUCKS)
+    controller = depot.controller
+    controller.fleets.replace_vehicles("ev_fleet", (create_vehicle("a", 0, 60, 100),), depot.time_ms, 50)
+    depot.publish(START)
+    controller.set_adjustment(
+        "ev_fleet", TimedControls({"power_kw": 80}, depot.time_ms + 60_000), depot.time_ms
+    )
+    assert depot.compute_powers_kw() == pytest.approx({"a": 80}, abs=0.01)
 
 
 def test_outage_stops_the_chargers():

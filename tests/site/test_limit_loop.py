@@ -154,6 +154,27 @@ def test_ramp_during_a_step_does_not_reverse_the_sign_for_good(export_kw):
         assert plant.run_seconds(200, ramp_load)[-1] == pytest.approx(200 - export_kw, abs=1), slope_kw
 
 
+def test_fluctuating_load_does_not_reverse_the_sign_for_good():
+    for period_s in range(10, 18):
+        plant = Plant(Device(1), Device(-1))
+        plant.setup.config.fallback_limit.max_draw_kw = 900
+
+        def cycle_load(plant=plant, period_s=period_s):
+            is_high = 2 * plant.second // period_s % 2 or plant.second > 40
+            plant.load_kw = -400 if is_high else -200
+
+        assert plant.run_seconds(200, cycle_load)[-1] == pytest.approx(-200, abs=1), period_s
+
+
+def test_auxiliary_load_that_starts_later_does_not_block_a_device():
+    plant = Plant(battery := Device(1), Device(-1, max_kw=0))
+    plant.run_seconds(30)
+    battery.idle_kw = 30
+    plant.run_seconds(30)
+    plant.load_kw = LIMIT_KW + 10
+    assert plant.run_seconds(120)[-1] == pytest.approx(LIMIT_KW, abs=2 * DEADBAND_KW)
+
+
 @pytest.mark.parametrize("market", ["heat", "electricity"])
 def test_set_point_that_keeps_changing_does_not_stop_the_steps(market):
     plant = Plant(Device(1), Device(-1), others=[spec.CurtailableLoad(market, 1.0, 100, 0.4, 5.0)])

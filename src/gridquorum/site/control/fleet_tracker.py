@@ -122,6 +122,9 @@ class FleetTracker:
             present = set_points.devices[name][0]
             is_planned = present.source in (Source.SCHEDULE, Source.LOCAL)
             exception_kw = None if is_planned else present.controls_kw["power_kw"]
+            if exception_kw is not None and present.source is Source.SITE_LIMIT:
+                # Like the plan, and unlike an override, it leaves out the unreachable chargers.
+                exception_kw += timeline.present_period.state.reserved_kw
             if exception_kw is not None or timeline.exception_kw is not None:
                 timeline.exception_kw, is_outdated = exception_kw, True
                 timeline.set_state(timeline.project_fleet(timeline.present_ms))

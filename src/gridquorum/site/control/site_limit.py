@@ -200,16 +200,22 @@ class SiteLimiter:
     def is_active(self, is_ledger_failing: bool) -> bool:
         return self._find_range_kw(is_ledger_failing) is not None
 
+    def is_excessive(self, is_ledger_failing: bool, draw_kw: float) -> bool:
+        range_kw = self._find_range_kw(is_ledger_failing)
+        return range_kw is not None and not self._is_within(range_kw, draw_kw)
+
+    def _is_within(self, range_kw: tuple[float, float], draw_kw: float) -> bool:
+        return min(range_kw[0], 0) - self.deadband_kw <= draw_kw <= range_kw[1] + self.deadband_kw
+
     def _track_excess(
         self, time_ms: int, range_kw: tuple[float, float], metered_kw: float, reachable_kw: float
     ) -> None:
-        lowest_kw, highest_kw = min(range_kw[0], 0) - self.deadband_kw, range_kw[1] + self.deadband_kw
-        if lowest_kw <= metered_kw <= highest_kw:
+        if self._is_within(range_kw, metered_kw):
             self._excess_since_ms = None
         elif self._excess_since_ms is None or time_ms < self._excess_since_ms:
             self._excess_since_ms = time_ms
         is_lasting = self._excess_since_ms is not None and time_ms - self._excess_since_ms >= MAX_EXCESS_MS
-        self.is_exhausted = is_lasting or not lowest_kw <= reachable_kw <= highest_kw
+        self.is_exhausted = is_lasting or not self._is_within(range_kw, reachable_kw)
 
     def _track_deviation(self, deviation_kw: float) -> None:
         """A new correction has allowed for the deviation before it, or for the first one after a restart."""

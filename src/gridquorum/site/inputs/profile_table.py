@@ -48,6 +48,7 @@ _LINE = re.compile(r"(?!\Z)[^\r\n]*+(?:\r\n?|\n)?")
 # The time cell of a row such as "Total (48 h)".
 _LABEL = re.compile(r"\D*$|\W*[^\W\d]{2}")
 _NUMBER_START = re.compile(r"\s*[-+.,]*\d")
+_NUMBER_CELL = re.compile(r"\s*[-+]?\d+(?:[.,]\d+)?\s*")
 _REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
 _MAX_ROW_SECONDS = 3600
 _MAX_UNIT_CELL_COUNT = 1000
@@ -156,6 +157,8 @@ def read_profile_table(
     # Of each row: its number of fields, and whether any field beyond the header's has content.
     shapes: list[tuple[int, bool]] = []
     time_column = footer_error = None
+    # Of the columns with numbers in the first row, used or not.
+    number_indexes = set(indexes.values())
     unit_row: tuple[str, list[str]] | None = None
     data_lines: Iterator[str] = itertools.chain(first_lines[header_line_number:], lines)
     for line_number, cells in _iterate_rows(path, data_lines, delimiter, header_line_number):
@@ -176,6 +179,12 @@ def read_profile_table(
                 header if unit_row is None else list(map(" ".join, zip(header, unit_row[1], strict=False)))
             )
             time_column = choose_time_column(path, labels, cells, named_index, layout, titles)
+            time_indexes = {*time_column.indexes, *time_column.end_indexes, *time_column.zone_indexes}
+            number_indexes.update(
+                index
+                for index, cell in enumerate(cells[: len(header)])
+                if index not in time_indexes and _NUMBER_CELL.fullmatch(cell)
+            )
         time_cell, end_cell, zone_cell = (
             " ".join(cells[index].strip() for index in column_indexes if index < len(cells))
             for column_indexes in (time_column.indexes, time_column.end_indexes, time_column.zone_indexes)
@@ -232,11 +241,17 @@ def read_profile_table(
             Statement(unit_row[0], *item)
             for item in zip(unit_row[1], map(normalize_name, header), strict=False)
         )
+    for index, key in unit_columns.items():
+        # A single one after a used column may be meant for all columns.
+        is_paired = len(unit_columns) > 1 or index - 1 not in indexes.values()
+        if key is None and is_paired and index - 1 in number_indexes:
+            unit_columns[index] = normalize_name(header[index - 1])
     statements += (
         Statement(location, cell, unit_columns[index]) for (index, cell), location in unit_cells.items()
     )
     units = [
-        choose_unit(layout, header[index].strip(), statements, len(indexes)) for index in indexes.values()
+        choose_unit(layout, header[index].strip(), statements, len(number_indexes))
+        for index in indexes.values()
     ]
     return ProfileTable(
         path,

@@ -67,7 +67,7 @@ def list_title_statements(source: str, lines: Sequence[str]) -> list[Statement]:
 def choose_unit(
     layout: ProfileFormat, name: str, statements: Sequence[Statement], column_count: int
 ) -> tuple[Unit | None, bool]:
-    """Return the unit of `name`, one of `column_count` used columns, and whether the file states it."""
+    """Return the unit of `name`, one of `column_count` columns of numbers, and whether the file states it."""
     if (declared := layout.get_unit(name)) is None:
         return (unit := _find_stated_unit(name, statements, column_count)), unit is not None
     if layout.is_shared:

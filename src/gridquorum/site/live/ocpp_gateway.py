@@ -137,7 +137,7 @@ class OcppGateway:
         present, controller = set_points.devices[self._name][0], self._site.get_controller()
         power_kw = present.controls_kw["power_kw"]
         if controller is None or present.source not in (Source.SCHEDULE, Source.LOCAL):
-            return power_kw
+            return power_kw + self._reserved_kw * (present.source is Source.SITE_LIMIT)
         if not self._site.is_in_service(self._name):
             return 0.0
         planner, interval = controller.planner, controller.interval

@@ -26,7 +26,7 @@ class DeviceResponse:
     def __init__(self, is_upper_limit: bool, deadband_kw: float) -> None:
         self._is_upper_limit, self._deadband_kw = is_upper_limit, deadband_kw
         self._set_point_kw: float | None = None
-        # The set-point and the power at its latest complete response, or at its first poll.
+        # The set-point and the power at its latest poll without a pending change or a shortfall.
         self._reference_kw: tuple[float, float] | None = None
         self._first_poll_ms: float | None = None
         # Since when it is no longer awaited; None while it is.
@@ -41,8 +41,9 @@ class DeviceResponse:
         if poll is None:
             self.shortfall_kw, self.end_ms = 0.0, time_ms if self.end_ms is None else self.end_ms
             return
-        if self._reference_kw is None and poll.power_kw is not None:
-            # An auxiliary load is no shortfall.
+        is_settled = self.end_ms is not None and not self.shortfall_kw
+        if (self._reference_kw is None or is_settled) and poll.power_kw is not None:
+            # An auxiliary load is no shortfall, whenever it starts.
             self._reference_kw = poll.set_point_kw or 0.0, poll.power_kw
         self.shortfall_kw = self._compute_shortfall_kw(set_point_kw, poll.power_kw)
         is_applied = (

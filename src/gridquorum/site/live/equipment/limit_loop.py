@@ -31,6 +31,8 @@ MAX_UNVERIFIED_MS: Final = 300_000
 # In the limiter's deadbands: a step while the meter's sign is unconfirmed, and the least that tests the sign.
 TEST_STEP_DEADBAND_COUNT: Final = 10
 MIN_TEST_DEADBAND_COUNT: Final = 4
+# A reversed sign that hides an excess for this long is tested again. Each such test doubles the time.
+FIRST_RETEST_MS: Final = 30_000
 
 
 class LimitLoop:
@@ -45,6 +47,9 @@ class LimitLoop:
         self._sample_ms: float | None = None
         # The monotonic time since which the meter has shown a power of unknown sign.
         self._unverified_ms: float | None = None
+        # That since which a reversed sign has hidden an excess.
+        self._hidden_ms: float | None = None
+        self._retest_ms: int = FIRST_RETEST_MS
 
     def add_snapshot(self, snapshot: Snapshot) -> None:
         self._meter.add_snapshot(snapshot)
@@ -83,6 +88,18 @@ class LimitLoop:
         )
         if abs(change_kw) >= MIN_TEST_DEADBAND_COUNT * deadband_kw:
             self._meter.expect_change(change_kw)
+        is_idle = not any(controller.get_adjustment(name, time_ms) for name in controller.record.devices)
+        self._track_reversal(is_idle and not change_kw and limiter.is_excessive(is_failing, -draw_kw))
+
+    def _track_reversal(self, is_hiding: bool) -> None:
+        """A fluctuating load can mimic several responses, and no later step would then test the sign."""
+        if not (is_hiding and self._meter.is_reversed):
+            self._hidden_ms = None
+        elif self._hidden_ms is None:
+            self._hidden_ms = self._step_ms
+        elif self._step_ms - self._hidden_ms >= self._retest_ms:
+            self._meter.discard_reversal()
+            self._retest_ms *= 2
 
     def list_problems(self) -> list[Problem]:
         since_ms = self._unverified_ms

@@ -45,6 +45,14 @@ class LocalMeter:
     def is_sign_confirmed(self) -> bool:
         return abs(self._response_vote_sum) > 1
 
+    @property
+    def is_reversed(self) -> bool:
+        """Whether the responses have overruled the map and the registers."""
+        return self._response_vote_sum < 0
+
+    def discard_reversal(self) -> None:
+        self._response_vote_sum, self._is_just_reversed = 1, False
+
     def add_snapshot(self, snapshot: Snapshot) -> None:
         if (power_w := snapshot.values.get("power_w")) is None:
             raise DeviceError("`power_w` is not available")
