@@ -12,7 +12,7 @@ from gridquorum.market.settlement.interval_terms import GapRuling
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
-from tests.final_run.districts import District, Ledger, record_intervals, settle_district, start_ledger
+from tests.final_run.districts import FIRST_INTERVAL, District, Ledger, record_intervals, settle_district, start_ledger
 from tests.known_bugs import mark_known_bug
 
 ENERGY_KINDS = (
@@ -78,16 +78,21 @@ def test_liable_site_pays_once_for_energy_that_is_reported_after_the_ruling(end,
 
 
 @pytest.mark.parametrize("has_queue", [False, True])
-@pytest.mark.parametrize(("start", "final_day_count"), [(0, 1), (50, 1), (95, 1), (30, 2)])
+@pytest.mark.parametrize(
+    ("start", "final_day_count", "silent_day_count"),
+    [(0, 1, 0), (50, 1, 0), (95, 1, 0), (30, 2, 0), (0, 1, 1), (0, 2, 1), (50, 1, 2)],
+)
 def test_join_that_names_a_final_day_refunds_the_neighbours_and_opens_no_case(
-    start, final_day_count, has_queue
+    start, final_day_count, silent_day_count, has_queue
 ):
     """The joiner draws under 1% of its feeder's energy, which opens no case before the approval."""
-    district = District(start, day_count=3, load_range_wh=LOADS_WH, error_fraction=0)
+    district = District(start, day_count=3 + silent_day_count, load_range_wh=LOADS_WH, error_fraction=0)
     site, approval = 5, final_day_count * HORIZON + 10
+    delivery = approval + silent_day_count * HORIZON
     district.rows_wh[site] = district.true_wh[site] = 0
     district.rows_wh[-1] = -district.rows_wh[:-1].sum(0)
     district.true_wh[site, 0, start:] = 1_000
+    district.network.connections_w[site, 0] = 0, 8_000
     district.update_flows()
     expected, readings = settle_district(district), district.sign_all_readings()
     others = [meter for meter in range(district.meter_count) if meter != site]
@@ -102,7 +107,9 @@ def test_join_that_names_a_final_day_refunds_the_neighbours_and_opens_no_case(
     ledger.network = replace(old, site_nodes=old.site_nodes[rows], connections_w=old.connections_w[rows])
     meter = district.describe_meter(site, start * INTERVAL_MS)._replace(site=joiner)
     ledger.days = open_days.install_meter(ledger.days, meter)
-    ledger.add_readings({len(others): readings[site][start if has_queue else approval :]})
+    while ledger.days.run or ledger.days.first_open_interval < FIRST_INTERVAL + delivery - 10:
+        ledger.advance_run()
+    ledger.add_readings({len(others): readings[site][start if has_queue else delivery :]})
     ledger.finish_runs()
     assert ledger.findings == []
     assert np.array_equal(ledger.sum_billed_wh()[joiner], expected.sum_billed_wh()[site])

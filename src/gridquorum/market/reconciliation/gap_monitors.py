@@ -109,10 +109,13 @@ def check_interval(
     for depth, level in reversed(list(enumerate(levels))):
         state = _align_monitor(old.levels[: depth + 1], depth, level, network.node_count)
         balances, sample = _create_sample(network, level, observation)
-        if sample.correction_wh.any():
-            # No test has seen a new term's earlier days, so its late energy corrects none.
-            is_known = np.any([np.isin(level.keys, item.keys) for item in old.levels], 0)
-            sample = sample._replace(correction_wh=sample.correction_wh * is_known.reshape(-1, 1))
+        if not any(state is item for item in old.levels):
+            # No test has seen a new term's earlier days, so its late energy corrects none, now or later.
+            is_new = ~np.any([np.isin(level.keys, item.keys) for item in old.levels], 0).reshape(-1, 1)
+            is_silent = observation.energy.is_open[level.meters] & bool(old.levels)
+            sample = sample._replace(
+                correction_wh=sample.correction_wh * ~is_new, is_lost=sample.is_lost | is_new & is_silent
+            )
         monitor = _prepare_monitor(network, state.monitor, level, balances, old.feeder_loss_ppm, observation)
         monitor, result = gaps.check_balances(monitor, balances, sample, observation.parameters, doubts_wh)
         if observation.doubts_wh is None:
