@@ -12,7 +12,14 @@ from gridquorum.market.settlement.interval_terms import GapRuling
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
-from tests.final_run.districts import FIRST_INTERVAL, District, Ledger, record_intervals, settle_district, start_ledger
+from tests.final_run.districts import (
+    FIRST_INTERVAL,
+    District,
+    Ledger,
+    record_intervals,
+    settle_district,
+    start_ledger,
+)
 from tests.known_bugs import mark_known_bug
 
 ENERGY_KINDS = (
@@ -90,9 +97,13 @@ def test_join_that_names_a_final_day_refunds_the_neighbours_and_opens_no_case(
     site, approval = 5, final_day_count * HORIZON + 10
     delivery = approval + silent_day_count * HORIZON
     district.rows_wh[site] = district.true_wh[site] = 0
-    district.rows_wh[-1] = -district.rows_wh[:-1].sum(0)
     district.true_wh[site, 0, start:] = 1_000
     district.network.connections_w[site, 0] = 0, 8_000
+    # Each neighbour's share of the pools changes from one day to the next.
+    is_busy = (np.arange(site)[:, None] // 2 + np.arange(district.interval_count) // HORIZON) % 2 == 0
+    for energy_wh in (district.rows_wh, district.true_wh):
+        energy_wh[:site, 0] += energy_wh[:site, 0] * is_busy // 2
+    district.rows_wh[-1] = -district.rows_wh[:-1].sum(0)
     district.update_flows()
     expected, readings = settle_district(district), district.sign_all_readings()
     others = [meter for meter in range(district.meter_count) if meter != site]
@@ -116,6 +127,7 @@ def test_join_that_names_a_final_day_refunds_the_neighbours_and_opens_no_case(
     cost_micros = ledger.sum_lines(*ENERGY_KINDS)[joiner]
     assert cost_micros == pytest.approx(expected.sum_lines(*ENERGY_KINDS)[site], rel=0.01)
     assert abs(ledger.sum_lines(LineKind.FEEDER_LOSS).sum()) < 0.01 * cost_micros
+    assert np.abs(ledger.sum_lines(LineKind.FEEDER_LOSS)).max() < 0.01 * cost_micros
 
 
 @mark_known_bug("two silent meters share their balance's residual by their slack")

@@ -306,7 +306,10 @@ def test_site_recomputes_its_bills_from_its_own_data_and_what_they_publish(seed)
             [item for item in ledger.bills if item.site == site],
         )
         for bill, summary in zip(bills, ledger.summaries, strict=True):
+            # A moved refund depends on other meters' late energy, which is private.
             assert audit.recompute_lines(bill, summary) == {
-                (line.kind, line.market): line.amount_micros for line in bill.lines
+                key: line.amount_micros
+                for line in bill.lines
+                if (key := (line.kind, line.market)) != (LineKind.FEEDER_LOSS, None)
             }
     assert (ledger.stack_energies("qualities") >= Quality.SUBSTITUTED).mean() < 0.05

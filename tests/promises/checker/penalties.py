@@ -5,6 +5,7 @@ from collections import Counter
 import numpy as np
 
 from tests.promises.checker.lines import (
+    CORRECTION,
     FAILED_SOLVE,
     FEEDER_LOSS,
     FEEDER_SHORTFALL,
@@ -109,13 +110,16 @@ def check_penalties(ledger, periods, verdict):
     for period in periods:
         flagged_sites = {flag.site for height, flag in flags if height <= period.height}
         has_failed = any(document.interval in failed_intervals for document in _list_documents(period))
+        # Only a ruling dismisses a gap. Late energy's refund may move between sites, but for rounding.
+        moved_micros = sum(get_amount(bill, FEEDER_LOSS, None) for bill in period.bills)
+        has_late_energy = any(sum_lines(bill, CORRECTION) for bill in period.bills)
+        has_moved_refund = has_late_energy and abs(moved_micros) <= 100 * len(period.bills)
         for bill in period.bills:
             has_cause = {PENALTY: bill.site in flagged_sites, RESTITUTION: False, FAILED_SOLVE: has_failed}
             for kind, is_allowed in has_cause.items():
                 if (amount_micros := sum_lines(bill, kind)) < 0 or (amount_micros and not is_allowed):
                     _report_line(bill, kind, verdict)
-            # Only a ruling dismisses a gap.
-            if get_amount(bill, FEEDER_LOSS, None):
+            if get_amount(bill, FEEDER_LOSS, None) and not has_moved_refund:
                 _report_line(bill, FEEDER_LOSS, verdict)
 
 

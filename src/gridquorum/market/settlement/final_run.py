@@ -45,6 +45,7 @@ from gridquorum.market.settlement.exposure import (
 )
 from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
+from gridquorum.market.settlement.late_refunds import move_late_refunds
 from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, share_pools, sum_postings
 from gridquorum.market.settlement.shown_ranges import ShownRanges, measure_shown_ranges
 from gridquorum.market.settlement.suspense import (
@@ -67,7 +68,7 @@ from gridquorum.market.topology.feeder_tree import get_feeder
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.final_bills import DaySummary, FinalBill, FinalEnergy, Overrun, Pool, Quality
-from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 # One step does the work of at most this many meters' days.
 MAX_STEP_METER_COUNT: Final = 512
@@ -307,6 +308,10 @@ def _charge_penalties(
 def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:
     window, network = run.validation.window, run.validation.network
     weights_wh = np.maximum(run.weights_wh, run.is_present) * network.is_member[:, None]
+    if run.validation.late.energy_wh.any():
+        spans = history.utility.energy_spans
+        refunds = move_late_refunds(run.validation, run.opening_anchors, history.suspense, spans, weights_wh)
+        run = replace(run, postings=(*run.postings, refunds))
     payments_micros = (run.suspense.balances_micros - history.suspense.get_balances(network.node_count)).sum(
         1
     )
@@ -314,7 +319,8 @@ def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:
     pooled_micros = sum_postings(item for item in run.postings if item.kind != LineKind.DEFAULT)
     surplus_micros = history.balancing_micros + pooled_micros + sum_amounts(payments_micros)
     shares = share_pools(network, run.rent_micros, run.losses_micros, weights_wh, surplus_micros)
-    span = EnergySpan(window.first_interval, window.first_interval + window.billed_count, weights_wh.sum(1))
+    end_interval = window.first_interval + window.billed_count
+    span = EnergySpan(window.first_interval, end_interval, weights_wh.sum(1), weights_wh[:, HEAT].copy())
     utility = record_energy(history.utility, span)
     summary = DaySummary(
         window.first_interval,

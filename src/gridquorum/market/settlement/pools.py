@@ -36,15 +36,8 @@ def share_pools(
     surplus_micros: int,
 ) -> Shares:
     """`losses_micros` is by node and market. `surplus_micros` is the balancing account's so far."""
-    tree, total_weights_wh = network.tree, weights_wh.sum(1)
-    loss_weights_wh, shares = tree.sum_subtrees(weights_wh), []
-    for market in range(MARKET_COUNT):
-        nodes, lines_micros = network.site_nodes[:, market], np.zeros(network.site_count, np.int64)
-        for _ in tree.levels:
-            pools = losses_micros[nodes, market], loss_weights_wh[nodes, market]
-            lines_micros += compute_shares(*pools, weights_wh[:, market])
-            nodes = network.parents[nodes]
-        shares.append(Posting(LineKind.FEEDER_LOSS, market, lines_micros))
+    total_weights_wh, loss_weights_wh = weights_wh.sum(1), network.tree.sum_subtrees(weights_wh)
+    shares = share_losses(network, losses_micros, weights_wh)
     rent_pool = Pool(-rent_micros, sum_amounts(total_weights_wh))
     shares.append(share_pool(LineKind.RENT, rent_pool, total_weights_wh))
     balance_micros = surplus_micros + sum_postings(shares)
@@ -53,6 +46,19 @@ def share_pools(
     return Shares(
         shares, rent_pool, balancing_pool, loss_weights_wh, balance_micros + sum_postings(shares[-1:])
     )
+
+
+def share_losses(network: MeterNetwork, losses_micros: Int64Array, weights_wh: Int64Array) -> list[Posting]:
+    """Return one posting for each market. `losses_micros` is by node and market, and 0 for ROOT."""
+    loss_weights_wh, shares = network.tree.sum_subtrees(weights_wh), []
+    for market in range(MARKET_COUNT):
+        nodes, lines_micros = network.site_nodes[:, market], np.zeros(network.site_count, np.int64)
+        for _ in network.tree.levels:
+            pools = losses_micros[nodes, market], loss_weights_wh[nodes, market]
+            lines_micros += compute_shares(*pools, weights_wh[:, market])
+            nodes = network.parents[nodes]
+        shares.append(Posting(LineKind.FEEDER_LOSS, market, lines_micros))
+    return shares
 
 
 def share_pool(kind: LineKind, pool: Pool, weights_wh: Int64Array) -> Posting:

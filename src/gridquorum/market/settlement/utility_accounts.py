@@ -74,6 +74,8 @@ class EnergySpan(Record, frozen=True):
     end_interval: int
     # By site that had joined by then: its weight in the pools.
     weights_wh: Int64Array
+    # The part of that in the heat market. None for days that rules 4 have made final.
+    heat_weights_wh: Int64Array | None = None
 
 
 class UtilityAccounts(Record, frozen=True):
@@ -136,10 +138,11 @@ def record_energy(old: UtilityAccounts, span: EnergySpan) -> UtilityAccounts:
     day_count = -(-len(span.weights_wh) // MAX_DAILY_WEIGHT_COUNT)
     if spans and span.end_interval - spans[-1].first_interval <= day_count * HORIZON:
         last = spans.pop()
-        weights_wh = span.weights_wh + np.pad(
-            last.weights_wh, (0, len(span.weights_wh) - len(last.weights_wh))
-        )
-        span = EnergySpan(last.first_interval, span.end_interval, weights_wh)
+        padding, heat_wh = (0, len(span.weights_wh) - len(last.weights_wh)), None
+        if span.heat_weights_wh is not None and last.heat_weights_wh is not None:
+            heat_wh = span.heat_weights_wh + np.pad(last.heat_weights_wh, padding)
+        weights_wh = span.weights_wh + np.pad(last.weights_wh, padding)
+        span = EnergySpan(last.first_interval, span.end_interval, weights_wh, heat_wh)
     return replace(old, energy_spans=(*spans, span))
 
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import copy_record
-from gridquorum.market.settlement.utility_accounts import UtilityAccounts, merge_periods
+from gridquorum.market.settlement.utility_accounts import EnergySpan, UtilityAccounts, merge_periods
 from gridquorum.market.settlement.utility_invoices import PendingRecord, UtilityInvoices
 from gridquorum.protocol.cases import Approval
 from gridquorum.protocol.members import Members
@@ -33,7 +33,11 @@ def migrate_utility_accounts(members: Members, old: layout_4.UtilityAccounts) ->
         first_interval = members.get_holder_intervals(holder).start
         periods.append((first_interval if first_interval < end_interval else 0, end_interval))
     return copy_record(
-        old, UtilityAccounts, flows=np.column_stack(columns), invoiced_periods=merge_periods(periods)
+        old,
+        UtilityAccounts,
+        flows=np.column_stack(columns),
+        invoiced_periods=merge_periods(periods),
+        energy_spans=tuple(copy_record(span, EnergySpan, heat_weights_wh=None) for span in old.energy_spans),
     )
 
 
