@@ -123,6 +123,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Figures of earlier releases](earlier-figures.md)
 - [Round latency](round-latency.md)
 - [The work of a block](block-work.md)
+- [What the fixes of rules version 5 cost](cost-of-rules-5.md)
 - [Small gateways: idle traffic, disk writes and memory](small-gateways.md)
 - [The re-solve while validators fail](fault-tail.md)
 - [200 rounds on slow links, with real packets](slow-links.md)
