@@ -57,3 +57,9 @@ The 21 validators that never failed, over all solves:
 - **The first round** is full, and with the opening takes 4 to 7 s. The floor of its CPU time is 0.8 s on one core.
 - **A round's limit is under 0.1 s** ([where-the-time-goes.md](where-the-time-goes.md)), and the mean is 1.09 s. A validator's event loop computes for 0.42 s of that, and waits 0.24 s for its own threads and 0.40 s for others.
 - **A restart** at this size has to be traced first, since the district has no slack for another fault until it ends.
+
+## With rules version 5
+
+### Question for separate machines
+Do ten crashed validators of 40,000 sites now vote and serve within 30 s of their restart, while solves go on? Where does a re-solve's time go now, including the delivery of the rows, and how much of it is the launcher's?
+On one machine a restart took 9.4 s at 4,000 sites, but the state, the connections and the replay are all ten times as large here. The cluster is that of run 3, for the same reasons. A second run follows the last large change of speed.
