@@ -7,7 +7,7 @@ from typing import Literal
 import numpy as np
 
 from gridquorum.protocol.errors import InputError
-from gridquorum.simulation.events import SiteSilent, SiteSlow, ValidatorFault, ValidatorFaultMode
+from gridquorum.simulation.events import SiteAttack, SiteSilent, SiteSlow, ValidatorFault, ValidatorFaultMode
 
 AFFECTED_SITE_SPACING = 10
 FAULT_ROUND = 3
@@ -32,9 +32,11 @@ FAULT_HELP = (
 Faults = Literal["none", ValidatorFaultMode, "mix", "crash-silent", "kill-leader", "kill-leaders"]
 SITE_FAULT_HELP = (
     "mobile: a tenth of the sites are on 4G, and 5% of the agents are restarting at each trigger. "
-    "slow-supplier: the largest supplier also takes 2 s to answer."
+    "slow-supplier: the largest supplier also takes 2 s to answer. "
+    "rough: a tenth are on 4G, 1% are small and 2 to 6 s late, 3% are silent, and 2% lie. "
+    "late-site: the smallest site is 0.5 to 6 s late."
 )
-SiteFaults = Literal["none", "mobile", "slow-supplier"]
+SiteFaults = Literal["none", "mobile", "slow-supplier", "rough", "late-site"]
 INTERVAL_MINUTES = 15
 MOBILE_SHARE, MOBILE_ROUND_TRIP_MS = 0.1, (60, 300)
 # With 1% loss each way, a request or its bid waits for a retransmission.
@@ -42,6 +44,24 @@ MOBILE_LOSS_PROBABILITY, RETRANSMISSION_MS = 0.02, 500
 # A restart outlasts the delay from a trigger to its solve, and that solve's grace period.
 RESTARTING_SHARE, RESTART_MINUTES = 0.05, 1 / 3
 SLOW_SUPPLIER_MS = 2000
+LATE_SHARE, LATE_DELAY_MS, SILENT_SHARE, LYING_SHARE = 0.01, (2000, 6000), 0.03, 0.02
+LATE_SITE_DELAY_MS = (500, 6000)
+# Late sites are drawn from this share of the consumers, by their connections.
+SMALL_SHARE = 0.25
+LYING_MODES = (
+    "out_of_bounds",
+    "replay",
+    "equivocate",
+    "oscillate",
+    "adaptive",
+    "false_cost",
+    "always_maximum",
+    "phantom_supply",
+    "poison_warm_start",
+    "leave_closing",
+    "last_moment",
+    "force_grace",
+)
 
 
 def get_min_round_count(faults, is_repeated):
@@ -94,15 +114,35 @@ def create_site_events(scenario, load_steps, site_faults, seed):
     if site_faults == "none":
         return []
     random, site_ids = np.random.default_rng(seed), [site.id for site in scenario.sites]
+    # Without the hospital, the energy centre and the grid connection.
+    consumers = sorted(
+        scenario.sites[:-3], key=lambda site: sum(item.upper_w - item.lower_w for item in site.limits)
+    )
+    consumer_ids = [site.id for site in consumers]
 
-    def draw_sites(share):
-        return tuple(random.choice(site_ids, math.ceil(share * len(site_ids)), replace=False).tolist())
+    def draw_sites(share, candidates=site_ids):
+        return tuple(random.choice(candidates, math.ceil(share * len(site_ids)), replace=False).tolist())
 
+    def delay_sites(sites, range_ms):
+        return [SiteSlow((site,), float(random.uniform(*range_ms)), at_minute=0) for site in sites]
+
+    if site_faults == "late-site":
+        return delay_sites(consumer_ids[:1], LATE_SITE_DELAY_MS)
     mobile_sites = draw_sites(MOBILE_SHARE)
-    events = [
-        SiteSlow((site,), float(random.uniform(*MOBILE_ROUND_TRIP_MS)), at_minute=0) for site in mobile_sites
-    ]
+    events = delay_sites(mobile_sites, MOBILE_ROUND_TRIP_MS)
     events.append(SiteSlow(mobile_sites, RETRANSMISSION_MS, MOBILE_LOSS_PROBABILITY, at_minute=0))
+    if site_faults == "rough":
+
+        def list_healthy_consumers():
+            faulty_ids = {site for event in events for site in event.sites}
+            return [site for site in consumer_ids if site not in faulty_ids]
+
+        small_ids = list_healthy_consumers()[: math.ceil(SMALL_SHARE * len(consumer_ids))]
+        events += delay_sites(draw_sites(LATE_SHARE, small_ids), LATE_DELAY_MS)
+        events.append(SiteSilent(draw_sites(SILENT_SHARE, list_healthy_consumers()), at_minute=0))
+        modes = itertools.cycle(random.permutation(LYING_MODES).tolist())
+        liars = draw_sites(LYING_SHARE, list_healthy_consumers())
+        return events + [SiteAttack((site,), next(modes), at_minute=0) for site in liars]
     edges = [step.at_minute + offset for step in load_steps for offset in (0, step.duration_minutes)]
     events += [
         SiteSilent(draw_sites(RESTARTING_SHARE), at_minute=minute, duration_minutes=RESTART_MINUTES)

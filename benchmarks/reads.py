@@ -12,7 +12,7 @@ from pathlib import Path
 import typer
 import uvloop
 
-from benchmarks.resolve import format_distribution
+from benchmarks.waits import format_distribution
 from gridquorum.client import Reader, Verifier
 from gridquorum.config.genesis_file import GENESIS_FILE_NAME, read_genesis_file
 from gridquorum.config.key_files import read_key_file

@@ -11,7 +11,8 @@ from typing import Annotated
 
 import typer
 
-from benchmarks.resolve import check_schedules, format_distribution
+from benchmarks.resolve import check_schedules
+from benchmarks.waits import format_distribution
 from gridquorum.cli import simulate
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.generator import generate_scenario

@@ -12,7 +12,6 @@ from itertools import groupby, pairwise
 from pathlib import Path
 from typing import Annotated
 
-import numpy as np
 import typer
 
 from benchmarks.faults import (
@@ -25,6 +24,8 @@ from benchmarks.faults import (
     create_site_events,
     get_min_round_count,
 )
+from benchmarks.waits import RoundWaits, format_distribution, print_round_waits, print_trigger_delays
+from gridquorum import market
 from gridquorum.audit.findings import FaultError
 from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.cli import simulate
@@ -34,15 +35,26 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.generator import generate_scenario
+from gridquorum.simulation.generator.feeders import LIMITED_FEEDER_SHARE
 from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.progress import PrintingListener
 from gridquorum.simulation.run_audit import load_run
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events, create_load_step
+from gridquorum.validator.execution import reexecute_block
 from tests.oracle.checker import check_run
 
 # The rounds that a repeated fault forces must not turn such a district's active sets off.
 ACTIVE_SET_SITE_COUNT = MarketParameters().active_set_min_site_count
+CONGESTION_HELP = "Every feeder has a limit."
+
+
+def get_feeder_options(is_congested, has_feeder_limits=False):
+    """Return keyword arguments for `generate_scenario`."""
+    return {
+        "has_feeder_limits": has_feeder_limits or is_congested,
+        "limited_feeder_share": 1.0 if is_congested else LIMITED_FEEDER_SHARE,
+    }
 
 
 def create_load_steps(scenario, solve_count, step_count=1):
@@ -60,15 +72,6 @@ def create_load_steps(scenario, solve_count, step_count=1):
     return [create_load_step(scenario, *step, sign=(-1) ** index) for index, step in enumerate(steps)]
 
 
-def format_distribution(values, unit, precision=2):
-    if not values:
-        return "no samples"
-    # Nearest rank, so that a percentile is a value that was measured.
-    p50, p99 = np.percentile(values, (50, 99), method="inverted_cdf")
-    figures = (f"{name} {value:.{precision}f}{unit}" for name, value in (("p50", p50), ("p99", p99)))
-    return f"{', '.join(figures)}, max {max(values):.{precision}f}{unit} (n = {len(values)})"
-
-
 def list_load_step_delays_s(report):
     """Return the time from each load step until the sites held the first schedule that planned it."""
     solves = [solve for solve in report.solves if solve.outcome == "published"]
@@ -79,19 +82,6 @@ def list_load_step_delays_s(report):
             for solve in solves[bisect.bisect_left(target_minutes, event.start_minute) :][:1]:
                 delays_s.append(60 * (solve.start_minute - event.start_minute) + solve.duration_seconds)
     return delays_s
-
-
-def print_certification(re_solves):
-    """The solves that returning agents request would hide how often the others are certified."""
-    solves = [solve for solve in re_solves if solve.outcome == "published"]
-    triggered = [solve for solve in solves if solve.trigger != "request"]
-    for name, group in (("re-solves", solves), ("rolls and drift solves", triggered)):
-        print(f"Certified: {sum(solve.is_certified for solve in group)} of {len(group)} {name}")
-    delays_s = []
-    for solve in triggered:
-        if later := [item for item in solves if item.solve >= solve.solve and item.is_certified]:
-            delays_s.append(60 * (later[0].start_minute - solve.start_minute) + later[0].duration_seconds)
-    print("From those to a certified plan:", format_distribution(delays_s, " s"))
 
 
 def print_usage(report):
@@ -115,7 +105,7 @@ def print_usage(report):
     print(f"Site hosts' CPU per round: {sum(host_ms):.0f} ms in all, {max(host_ms):.1f} ms on the busiest")
 
 
-def print_solves(report, healthy_count):
+def print_solves(report, healthy_count, minute_count):
     cold, *re_solves = report.solves
     print(f"Cold solve: {cold.duration_seconds:.2f} s, {cold.round_count} rounds")
     print("Load step to schedule:", format_distribution(list_load_step_delays_s(report), " s", 1))
@@ -127,7 +117,7 @@ def print_solves(report, healthy_count):
     round_ms = [1000 * solve.duration_seconds / max(solve.round_count, 1) for solve in solves]
     print("Round:", format_distribution(round_ms, " ms", 1))
     durations_s = [solve.duration_seconds for solve in re_solves]
-    print_certification(re_solves)
+    print_trigger_delays([report.solves], minute_count)
     if healthy_count:
         print("Before the faults:", format_distribution(durations_s[:healthy_count], " s"))
     print("Re-solve:", format_distribution(durations_s[healthy_count:], " s"))
@@ -153,6 +143,22 @@ def describe_terms(directory, report):
     return f"Blocks of solve {solve.solve} by leader, with their median: {'; '.join(terms)}"
 
 
+def replay_round_waits(directory, scenario):
+    """Return the `durations_ms` of RoundWaits. A header does not say whom its round awaits."""
+    genesis, _, directories = load_run(directory)
+    copies = (LedgerCopy(path, genesis.fingerprint) for path in directories.values())
+    ledger, state, waits = (
+        max(copies, key=lambda copy: copy.height),
+        market.create_state(genesis),
+        RoundWaits(scenario),
+    )
+    for height in range(1, ledger.height + 1):
+        block = ledger.read_block(height).block
+        state = reexecute_block(state, block).state
+        waits.record_state(state)
+    return waits.durations_ms
+
+
 def check_schedules(scenario_directory, output_directory):
     """Return the problems and a summary."""
     check = check_run(scenario_directory, output_directory, count_cores())
@@ -168,6 +174,10 @@ def check_schedules(scenario_directory, output_directory):
 
 def run_benchmark(
     solve_count: Annotated[int, typer.Option("--solves", min=0, help="Re-solves after the cold one.")] = 20,
+    minute_count: Annotated[
+        float | None,
+        typer.Option("--minutes", min=0, help="Run for this simulated time, instead of a number of solves."),
+    ] = None,
     site_count: Annotated[int, typer.Option("--sites")] = 400,
     validator_count: simulate.ValidatorCount = 31,
     min_round_count: simulate.MinRoundCount = 0,
@@ -187,6 +197,7 @@ def run_benchmark(
     has_feeder_limits: Annotated[bool, typer.Option("--feeder-limits", help="Likewise.")] = False,
     has_plant: Annotated[bool, typer.Option("--plant", help="Likewise.")] = False,
     is_nested: Annotated[bool, typer.Option("--nested-feeders", help="Likewise.")] = False,
+    is_congested: Annotated[bool, typer.Option("--congested", help=CONGESTION_HELP)] = False,
     sample_spacing: Annotated[
         int, typer.Option("--check-every", min=1, help="Write and check one of this many schedules.")
     ] = 1,
@@ -204,6 +215,8 @@ def run_benchmark(
     """Exit 1 unless every solve is published and passes the check."""
     if not (is_checked or output_directory):
         raise typer.BadParameter("--no-check needs --output-directory, so that the check can run later")
+    if minute_count is not None:
+        solve_count = int(minute_count // INTERVAL_MINUTES)
     with tempfile.TemporaryDirectory(prefix="gridquorum-") as temporary_directory:
         directory = output_directory or Path(temporary_directory)
         scenario_directory = directory / "scenario"
@@ -217,9 +230,9 @@ def run_benchmark(
                 day_count,
                 seed,
                 is_flat,
-                has_feeder_limits,
-                has_plant,
-                is_nested,
+                has_plant=has_plant,
+                is_nested=is_nested,
+                **get_feeder_options(is_congested, has_feeder_limits),
             )
             scenario = load_scenario(scenario_directory)
             events = create_load_steps(scenario, solve_count + 1, step_count)
@@ -230,7 +243,8 @@ def run_benchmark(
             options = RunOptions(
                 directory,
                 validator_count,
-                solve_count + 1,
+                solve_count + 1 if minute_count is None else None,
+                minute_count,
                 min_round_count=max(min_round_count, get_min_round_count(faults, is_repeated)),
                 workers=workers,
                 awaits_recovery=is_repeated,
@@ -240,21 +254,29 @@ def run_benchmark(
                 sample_spacing=sample_spacing,
                 replica_spacing=replica_spacing,
             )
-            report = simulate.run_or_exit(add_events(scenario_directory, events), options, PrintingListener())
+            scenario = add_events(scenario_directory, events)
+            report = simulate.run_or_exit(scenario, options, PrintingListener())
         except InputError as error:
             raise typer.BadParameter(str(error)) from error
         problems, summary = [], f"Not checked: run python -m tests.oracle {scenario_directory} {directory}"
         terms = "" if workers else describe_terms(directory, report)
+        waits = None if workers or site_faults == "none" else replay_round_waits(directory, scenario)
         if is_checked:
             problems, summary = check_schedules(scenario_directory, directory)
-    problems += [f"solve {solve.solve} failed" for solve in report.solves if solve.failure]
+    problems += [
+        f"solve {solve.solve} failed"
+        for solve in report.solves
+        if solve.failure and solve.failure.cause != "superseded"
+    ]
     problems += [f"solve {solve.solve} lacks rows" for solve in report.solves if solve.missing_row_count]
     print(f"\n{site_count} sites, {validator_count} validators, faults: {faults}, {season}, seed {seed}")
     print_usage(report)
     print(f"Wall time: {report.wall_seconds:.0f} s. {summary}")
     if terms:
         print(terms)
-    print_solves(report, healthy_count)
+    if waits:
+        print_round_waits([waits])
+    print_solves(report, healthy_count, minute_count)
     if problems:
         simulate.exit_with_failure("\n".join(problems))
 

@@ -3,7 +3,8 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from benchmarks.resolve import format_distribution, list_load_step_delays_s
+from benchmarks.resolve import list_load_step_delays_s
+from benchmarks.waits import format_distribution
 from gridquorum.simulation.report import Report, SolveReport
 
 MAX_RE_SOLVE_S = 15

@@ -13,6 +13,7 @@ from gridquorum.protocol.shared_limit import SHARED_LIMIT_ID
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.report import is_sampled
 from gridquorum.simulation.scenario import load_scenario
+from gridquorum.simulation.site_attacks import ADVERSARY_BY_MODE
 from tests.oracle.central import (
     add_limit_site,
     compute_overloads,
@@ -228,7 +229,12 @@ class RunChecker:
             if inputs.correction:
                 flows_kw = sum_flows(scenario, schedule.rows_kw)
                 inputs.first_flows_kw = {feeder: flow_kw[:, 0] for feeder, flow_kw in flows_kw.items()}
-            inputs.held_kw = {site_id: schedule.rows_kw[site_id] for site_id in state["held_sites"]}
+            # An attacker's bids need not follow from its devices, so the others optimize around its row.
+            attacks = (
+                event for event in scenario.events if getattr(event, "mode", None) in ADVERSARY_BY_MODE
+            )
+            fixed_ids = {*state["held_sites"], *(site_id for event in attacks for site_id in event.sites)}
+            inputs.held_kw = {site_id: schedule.rows_kw[site_id] for site_id in sorted(fixed_ids)}
             for site in scenario.sites:
                 if site.id not in inputs.held_kw and len(inputs.states.get(site.id) or ()) != len(
                     site.devices

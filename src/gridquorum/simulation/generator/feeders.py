@@ -18,20 +18,23 @@ PARENT_LEVELS = (("ring", 3), ("busbar", 3), ("substation", 2))
 
 
 def generate_feeders(
-    sites: Sequence[spec.SiteSpecification], columns: Mapping[str, FloatArray], is_nested: bool
+    sites: Sequence[spec.SiteSpecification],
+    columns: Mapping[str, FloatArray],
+    is_nested: bool,
+    limited_share: float,
 ) -> tuple[FeederSpecification, ...]:
     """Return the feeders that have a limit or are part of a tree."""
     level: dict[str, list[spec.Device]] = collections.defaultdict(list)
     for site in sites:
         if site.feeder is not None:
             level[site.feeder] += site.devices
-    limits, parents = _limit_feeders(level, columns), {}
+    limits, parents = _limit_feeders(level, columns, limited_share), {}
     for level_name, child_count in PARENT_LEVELS if is_nested else ():
         children, level = level, collections.defaultdict(list)
         for index, (child, devices) in enumerate(children.items()):
             parents[child] = f"{level_name}-{index // child_count:02}"
             level[parents[child]] += devices
-        limits |= _limit_feeders(level, columns)
+        limits |= _limit_feeders(level, columns, limited_share)
     return tuple(
         FeederSpecification(name, limits.get(name), parent=parents.get(name))
         for name in sorted({*limits, *parents, *parents.values()})
@@ -39,9 +42,11 @@ def generate_feeders(
 
 
 def _limit_feeders(
-    devices_by_feeder: Mapping[str, list[spec.Device]], columns: Mapping[str, FloatArray]
+    devices_by_feeder: Mapping[str, list[spec.Device]],
+    columns: Mapping[str, FloatArray],
+    limited_share: float,
 ) -> dict[str, FlowLimits]:
-    """Limit the draw of the fifth of the feeders that can best stay below their first day's peak."""
+    """Limit the `limited_share` of the feeders that can best stay below their first day's peak draw."""
     candidates = []
     for feeder, devices in devices_by_feeder.items():
         demand_kw = estimate_demand_kw(devices, "electricity", columns)
@@ -64,5 +69,5 @@ def _limit_feeders(
         # A feeder that mostly supplies would not reach its limit.
         is_supplier = bool(demand_kw[:HORIZON].mean() < MIN_SIZE_KW)
         candidates.append((is_supplier, needed_kw / peak_kw, feeder, limit_kw))
-    limited = sorted(candidates)[: math.ceil(LIMITED_FEEDER_SHARE * len(candidates))]
+    limited = sorted(candidates)[: math.ceil(limited_share * len(candidates))]
     return {feeder: FlowLimits(max_draw_kw=float(math.ceil(limit_kw))) for *_, feeder, limit_kw in limited}

@@ -14,7 +14,7 @@ import tomli_w
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, FloatArray
 from gridquorum.simulation.generator.district import generate_sites
-from gridquorum.simulation.generator.feeders import generate_feeders
+from gridquorum.simulation.generator.feeders import LIMITED_FEEDER_SHARE, generate_feeders
 from gridquorum.simulation.generator.profiles import generate_profiles
 from gridquorum.simulation.scenario import MAX_SITE_COUNT, SCENARIO_FILE_NAME, ScenarioFile
 from gridquorum.site.inputs.input_checks import list_column_names
@@ -46,6 +46,7 @@ def generate_scenario(
     has_feeder_limits: bool = False,
     has_plant: bool = False,
     is_nested: bool = False,
+    limited_feeder_share: float = LIMITED_FEEDER_SHARE,
 ) -> None:
     """Write `scenario.toml` and `profiles.csv` into `directory`, unless either exists."""
     _check_arguments(site_count, season, day_count, seed)
@@ -72,7 +73,9 @@ def generate_scenario(
         meter_noise_fraction=0.003,
         feeder_loss_fraction=0.015,
         sites=sites,
-        feeders=generate_feeders(sites, columns, is_nested) if has_feeder_limits or is_nested else (),
+        feeders=generate_feeders(sites, columns, is_nested, limited_feeder_share)
+        if has_feeder_limits or is_nested
+        else (),
     )
     used_names = list_column_names(file.sites)
     used_columns = {name: values for name, values in columns.items() if name in used_names}
