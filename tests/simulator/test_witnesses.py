@@ -15,7 +15,6 @@ from gridquorum.storage.offload import restore_segments
 from gridquorum.storage.store import StoreLimits
 from gridquorum.validator.messages import SyncResponse
 from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
-from tests.known_bugs import mark_known_bug
 from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.cluster import Settings, start_cluster
@@ -209,8 +208,9 @@ def test_recovery_keeps_a_notarized_block_below_a_witnesses_proof(create_cluster
     assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
 
 
-@mark_known_bug("journal/bugs/bug-witness-proof-discards-held-block.md")
-def test_recovery_keeps_a_handover_that_is_held_only_as_a_notarized_block(create_cluster):
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("seat", [0, 3])
+def test_recovery_keeps_a_handover_that_is_held_only_as_a_notarized_block(create_cluster, seat, is_restarted):
     cluster = create_cluster()
     holder, wiped = cluster.hosts[0], cluster.hosts[1:]
     run_to_height(cluster, 5)
@@ -225,7 +225,7 @@ def test_recovery_keeps_a_handover_that_is_held_only_as_a_notarized_block(create
         return receiver is holder and bool(headers) and get_kind(message) != VoteKind.NOTARIZE
 
     drop_messages(cluster, drop_finalization)
-    replacement = Replacement(cluster, 3)
+    replacement = Replacement(cluster, seat)
     wait_until(cluster, "the handover", 30_000, lambda: replacement.is_final)
     cluster.scheduler.run_for(50)
     holder.crash(restart_delay_ms=FOREVER_MS)
@@ -236,7 +236,19 @@ def test_recovery_keeps_a_handover_that_is_held_only_as_a_notarized_block(create
     context = headers[0].context
     if holder.node.chain.height >= context.height or context.view not in holder.node.simplex.notarizations:
         pytest.fail("the holder must have the handover only as a notarized block")
-    assert holder.node.loss_recovery.parent.context.height >= context.height
+    assert all(host.node.loss_recovery.parent.header == headers[0] for host in cluster.hosts)
+    accept_loss(cluster)
+    wait_until(cluster, "its finalization", 30_000, lambda: holder.node.chain.height == context.height)
+    if is_restarted:
+        for host in cluster.hosts:
+            host.crash(restart_delay_ms=100)
+    cluster.scheduler.run_for(3000)
+    # The next epoch may have had blocks, so it must end too.
+    assert not any(host.node.simplex.is_voting for host in cluster.hosts)
+    replacement.start_successor()
+    wait_until(cluster, "the recovery", 30_000, lambda: cluster.ledger.recoveries)
+    check_progress(cluster)
+    assert all(host.node.store.read_header(context.height) == headers[0] for host in cluster.hosts)
 
 
 def test_recovery_keeps_the_segments_that_a_running_validator_has_restored():

@@ -85,11 +85,7 @@ class LedgerChecker:
         """A recovery needs a quorum's consent, and keeps every block that an honest disk holds."""
         cluster, height = self._cluster, header.context.height
         committee = cluster.epochs.committee
-        seats = [
-            seat
-            for seat, card in enumerate(committee.cards)
-            if (card.signing_key, height - 1) in self.consents
-        ]
+        seats = self._list_consenting_seats(committee, height - 1)
         if header.context.epoch != committee.epoch or len(seats) < committee.quorum:
             raise CheckError(f"the latest committee has not accepted the recovery at height {height}")
         for host in cluster.honest_hosts:
@@ -105,6 +101,10 @@ class LedgerChecker:
         self._checked_heights -= set(range(height, max(self._checked_heights, default=0) + 1))
         self.schedules.clear()
 
+    def _list_consenting_seats(self, committee, height):
+        cards = enumerate(committee.cards)
+        return [seat for seat, card in cards if (card.signing_key, height) in self.consents]
+
     def _check_block(self, host, finalized):
         header = finalized.block.header
         height, view = header.context.height, header.context.view
@@ -112,6 +112,13 @@ class LedgerChecker:
         if finalized.certificate and header.outcome.handover:
             view = finalized.certificate.statement.view
         is_finalized = self._cluster.votes.could_be_certified(VoteKind.FINALIZE, view, header.digest)
+        committee = self._cluster.epochs.committees[header.context.epoch]
+        if header.outcome.handover and view == committee.last_view and not is_finalized:
+            # After a loss, the owners' consent finalizes a notarized handover.
+            is_finalized = len(self._list_consenting_seats(committee, height)) >= committee.quorum
+            is_finalized &= self._cluster.votes.could_be_certified(
+                VoteKind.NOTARIZE, header.context.view, header.digest
+            )
         if finalized.certificate and not is_finalized:
             raise CheckError(f"{host.name} committed height {height} without a finalization")
         if height not in self._checked_heights:

@@ -8,6 +8,10 @@ The latest committee that the handovers show signs the block, because the keys o
 destroyed, and clients trust them no more. It ends that committee's epoch, in whose last view it is. So no
 lost vote or certificate means anything afterwards, and the signers vote from the next epoch's first view.
 
+No block follows a handover in its epoch, and clients follow only a finalized one. So if the parent is a
+notarized handover, its committee first signs its finalization, by the same rules. That counts as a loss of
+the signers' votes, since the next epoch may have had blocks too. The next committee then signs the recovery.
+
 A validator signs only while its owner accepts the parent's height as the ledger's end. It also waits until
 
 - every seat is connected, since any one may hold the only copy of a later block, and none is ahead; and
@@ -25,7 +29,7 @@ from gridquorum.protocol.changes import Recovery
 from gridquorum.protocol.encoding import Digest, encode, hash_record
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.proofs import Proof, are_conflicting
-from gridquorum.protocol.votes import Certificate, Statement, Vote, VoteKind
+from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
 from gridquorum.validator.catch_up.handovers import KnownHandovers
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock, execute_batches
@@ -37,8 +41,8 @@ from gridquorum.validator.voting.recovery import VoteRecovery
 _logger = logging.getLogger(__name__)
 
 
-def _create_statement(header: Header) -> Statement:
-    return Statement(VoteKind.FINALIZE, header.context.epoch, header.context.view, header.digest)
+def _create_statement(header: Header, committee: Committee) -> Statement:
+    return Statement(VoteKind.FINALIZE, committee.epoch, committee.last_view, header.digest)
 
 
 class LossRecovery:
@@ -61,8 +65,9 @@ class LossRecovery:
         self._index, self._key = index, key
         self._simplex, self._chain, self._peers = simplex, chain, peers
         self._handovers, self._recovery, self._joint_recovery = handovers, recovery, joint_recovery
-        # The one that this validator has signed.
+        # The one that this validator has signed, and the epoch and the accepted height at that time.
         self._header: Header | None = None
+        self._signed_position: tuple[int, int] | None = None
         # By seat: the valid ones for `_header`, and the latest one that was checked.
         self._signatures: dict[int, bytes] = {}
         self._checked_signatures: dict[int, bytes] = {}
@@ -100,15 +105,16 @@ class LossRecovery:
         messages: list[PeerMessage] = []
         if self.parent is None:
             return messages
-        notarization = self.get_notarizations().get(self.parent.context.view)
-        if notarization and status.surviving_view < self.parent.context.view:
-            messages.append(notarization)
+        if status.surviving_view < self.parent.context.view:
+            # A handover may be notarized in a later view than its own.
+            notarizations, digest = self.get_notarizations().values(), self.parent.header.digest
+            messages += [item for item in notarizations if item.statement.block_digest == digest][-1:]
         if status.lost_handovers_digest not in (None, self.lost_handovers_digest):
             messages += map(WitnessProof, self._handovers.list_later_proofs())
         return messages
 
     def step(self) -> Proof | None:
-        """Return the proof of the recovery's block, once a quorum has signed it."""
+        """Return the proof of the recovery, or of the handover before it, once a quorum has signed it."""
         is_loss_possible = self._joint_recovery.is_loss_possible
         self._prune_notarizations(is_loss_possible)
         self.parent = self._find_parent() if is_loss_possible else None
@@ -118,14 +124,15 @@ class LossRecovery:
         if self.accepted_height is None or self.accepted_height < height:
             self._withdraw_signature()
             return None
-        context = self._header and self._header.context
-        if not context or (context.epoch, context.height) != (committee.epoch, self.accepted_height + 1):
+        position = (committee.epoch, self.accepted_height)
+        if self._header is None or self._signed_position != position:
             self._header, self._signatures, self._checked_signatures = None, {}, {}
+            self._signed_position = position
             if self.parent and self._may_sign():
                 self._sign_block(self.parent)
         if self._header is None:
             return None
-        self._collect_signatures(statement := _create_statement(self._header))
+        self._collect_signatures(statement := _create_statement(self._header, committee))
         if len(self._signatures) < committee.quorum:
             return None
         signers, signatures = zip(*sorted(self._signatures.items())[: committee.quorum], strict=True)
@@ -140,15 +147,21 @@ class LossRecovery:
                 del notarizations[view]
 
     def _find_parent(self) -> ExecutedBlock:
-        """No block may follow a handover in its epoch."""
-        proof = self._joint_recovery.witnesses.proof
         for _, notarization in sorted(self.get_notarizations().items(), reverse=True):
             executed = self._chain.resolve(notarization.statement.block_digest)
-            if executed and not (
-                executed.header.is_handover or (proof and are_conflicting(executed.header, proof.header))
-            ):
+            if executed and self._may_be_final(executed.header):
                 return executed
         return self._chain.tip
+
+    def _may_be_final(self, header: Header) -> bool:
+        """A handover is the last block of its epoch. If a proof names it, the chain finalizes it anyway."""
+        witnesses = self._joint_recovery.witnesses
+        if header.is_handover and (
+            witnesses.known_epoch > header.context.epoch
+            or witnesses.witnessed_height >= header.context.height
+        ):
+            return False
+        return not (witnesses.proof and are_conflicting(header, witnesses.proof.header))
 
     def _may_sign(self) -> bool:
         statuses = filter(None, (peer.status for peer in self._peers.by_index.values()))
@@ -163,16 +176,25 @@ class LossRecovery:
         )
 
     def _sign_block(self, parent: ExecutedBlock) -> None:
-        committee, previous = self._handovers.epochs.committee, parent.context
+        committee, height = self._handovers.epochs.committee, parent.context.height
+        if parent.header.is_handover and height > self._chain.height:
+            _logger.warning("signing the finalization of the handover at height %d", height)
+            self._header = parent.header
+            self._recovery.set_voting_floor(None)
+        else:
+            _logger.warning("signing the recovery from height %d", height)
+            self._header = self._create_recovery_header(parent, committee)
+            self._recovery.set_voting_floor(committee.last_view + 1)
+        vote = committee.sign_vote(_create_statement(self._header, committee), self._index, self._key)
+        self._signatures[self._index] = vote.signature
+
+    def _create_recovery_header(self, parent: ExecutedBlock, committee: Committee) -> Header:
+        previous = parent.context
         time_ms = max(previous.time_ms, parent.state.time_ms) + 1
         position = (committee.epoch, committee.last_view, previous.height + 1)
         context = Context(*position, previous.view, parent.header.digest, time_ms, closes_round=False)
         recovery = Recovery(tuple(map(encode, self._handovers.list_later_proofs())))
-        self._header = execute_batches(parent.state, context, (), recovery=recovery).header
-        _logger.warning("signing the recovery from height %d", previous.height)
-        self._recovery.set_voting_floor(committee.last_view + 1)
-        vote = committee.sign_vote(_create_statement(self._header), self._index, self._key)
-        self._signatures[self._index] = vote.signature
+        return execute_batches(parent.state, context, (), recovery=recovery).header
 
     def _collect_signatures(self, statement: Statement) -> None:
         for index, peer in self._peers.by_index.items():
