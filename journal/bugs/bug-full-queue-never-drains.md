@@ -9,10 +9,11 @@
 **Fix.** The queue refuses readings while fewer than eight blocks or inodes would stay free, and reports `disk_space`. A full disk no longer fails the clock's file, and the proof files are allocated in advance, so delivery needs no space.
 An agent cannot run without saving its state, so it delivers its queue for up to 20 s before it exits.
 
-**Still open.** Readings that must be signed again, after a wrong clock or a second copy of the meter, need space for their new versions. So do a new handover's proof, and any write on a copy-on-write file system.
+**Second fix.** Readings that must be signed again, after a wrong clock or a second copy of the meter, needed space for all their new versions, and a handover's proof for its file. Each old reading is now removed as soon as its new version is durable.
+The space for one write at a time is allocated as `reserve.*`, since another program can take blocks that are only left free. One staged file of all new versions was rejected: its reserve would grow with the queue.
 
-**Cost.** One `statvfs` per sample and status, and 16 KiB for the proofs.
+**Limit.** A full copy-on-write file system can refuse even a removal. A directory of an earlier release gets its reserve at the first start with 256 KiB free.
+
+**Cost.** One `statvfs` per sample and status, 16 KiB for the proofs, and 128 KiB for the reserve.
 
 **Tests.** `tests/deployment/test_full_disk.py`.
-
-`test_queue_that_has_filled_its_disk_can_be_signed_again` is the expected failure for the first open case.

@@ -2,21 +2,26 @@
 
 import asyncio
 import errno
-from contextlib import closing, suppress
+import operator
+import os
+from contextlib import closing
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from gridquorum.client import DistrictMonitor, Verifier
 from gridquorum.client.readings import SignedReading
 from gridquorum.health.problems import ProblemCode
-from gridquorum.local_io import full_disk, reading_queue
+from gridquorum.local_io import full_disk
+from gridquorum.local_io.disk_reserve import RESERVE_FILE_SIZE, RESERVE_NAMES
 from gridquorum.local_io.disk_thread import DiskThread
-from gridquorum.local_io.proof_store import SLOT_NAMES
+from gridquorum.local_io.proof_store import HANDOVERS_NAME, SLOT_NAMES
 from gridquorum.local_io.reading_queue import RESERVED_BLOCK_COUNT, ReadingQueue
 from gridquorum.network import SystemClock
-from gridquorum.protocol.encoding import ZERO_DIGEST
+from gridquorum.protocol.encoding import ZERO_DIGEST, decode
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.protocol.payloads import Reading
 from gridquorum.site.live import service
@@ -25,15 +30,18 @@ from tests.client.fake_ledger import create_key
 from tests.client.test_forks import GENESIS, create_proof
 from tests.client.test_proof_store import open_store, save_proofs
 from tests.deployment.founders import run_command
-from tests.known_bugs import mark_known_bug
+from tests.meter.test_first_queue import END_MINUTE, Gateway
+from tests.meter.test_service import bench as bench
 from tests.network.support import run_in_loop, wait_until
 
 FULL_DISK = OSError(errno.ENOSPC, "No space left on device")
+# More than the reserve has blocks.
+QUEUED_COUNT = 50
 
 
 @pytest.mark.parametrize("resource", ["f_bavail", "f_favail"])
 def test_queue_leaves_space_for_the_other_files_and_reports_that(tmp_path, resource):
-    usage = mock.Mock(f_bavail=1000, f_favail=1000, f_files=2000)
+    usage = mock.Mock(f_bavail=1000, f_favail=1000, f_files=2000, f_frsize=4096)
     with closing(DiskThread()) as disk, mock.patch("os.statvfs", return_value=usage):
         queue = ReadingQueue(tmp_path, disk)
         setattr(usage, resource, RESERVED_BLOCK_COUNT + 1)
@@ -45,27 +53,56 @@ def test_queue_leaves_space_for_the_other_files_and_reports_that(tmp_path, resou
         assert [problem.code for problem in queue.list_problems()] == [ProblemCode.DISK_SPACE]
 
 
-@mark_known_bug("journal/bugs/bug-full-queue-never-drains.md")
-def test_queue_that_has_filled_its_disk_can_be_signed_again(tmp_path, monkeypatch):
-    reading_count, replace_file = 2 * RESERVED_BLOCK_COUNT, reading_queue.replace_file
+def fill_disk(monkeypatch, directory):
+    """From now on, a file can be replaced only within the blocks and inodes that `directory` now uses."""
 
-    def replace_within_capacity(path, *arguments):
-        if len(list(path.parent.iterdir())) >= reading_count + RESERVED_BLOCK_COUNT:
+    def measure_usage():
+        sizes = [path.stat().st_size for path in directory.rglob("*") if path.is_file()]
+        return len(sizes), sum(-(-size // 4096) for size in sizes)
+
+    capacities, replace_path = measure_usage(), os.replace
+
+    def replace_within_capacity(source, destination):
+        if any(map(operator.gt, measure_usage(), capacities)):
             raise FULL_DISK
-        replace_file(path, *arguments)
+        replace_path(source, destination)
 
-    def sign_readings(first_sequence):
-        sequences = range(first_sequence, first_sequence + reading_count)
-        readings = [Reading(sequence, sequence, (0, 0, 0, 0), ZERO_DIGEST) for sequence in sequences]
-        key = create_key("meter")
-        return [SignedReading(sign_entry(item, key, GENESIS.fingerprint), item) for item in readings]
+    monkeypatch.setattr(os, "replace", replace_within_capacity)
 
-    monkeypatch.setattr(reading_queue, "replace_file", replace_within_capacity)
+
+def test_queue_on_a_full_disk_is_renumbered_and_delivered(bench, monkeypatch):
+    for name in ("first", "second"):
+        bench.add_sample(service := bench.create_service(name))
+        bench.drain(service)
+    first = bench.create_service("first")
+    for _ in range(QUEUED_COUNT):
+        bench.add_sample(first)
+    queued_count = first.get_status().queued_reading_count
+    fill_disk(monkeypatch, bench.directory / "first")
+    assert bench.drain(first) == []
+    assert bench.reasons.count(None) == 2 + queued_count
+
+
+def test_queue_on_a_full_disk_gets_its_true_times(tmp_path, monkeypatch):
+    gateway = Gateway(tmp_path, np.full(END_MINUTE, 6_000))
+    service = gateway.start_service()
+    gateway.send_samples(service, 30, 30 + QUEUED_COUNT, 30)
+    gateway.lag_minutes = 0
+    with monkeypatch.context() as patch:
+        fill_disk(patch, tmp_path)
+        service.confirm_clock()
+    gateway.send_samples(service, 30 + QUEUED_COUNT, END_MINUTE + 0.25, 0)
+    gateway.check_true_times(30)
+
+
+def test_handover_is_saved_on_a_full_disk_and_the_reserve_is_allocated_again(tmp_path, monkeypatch):
     with closing(DiskThread()) as disk:
-        (queue := ReadingQueue(tmp_path, disk)).add_readings(sign_readings(1)).result()
-        with suppress(OSError):
-            queue.replace_readings(lambda _: sign_readings(100))
-        assert ReadingQueue(tmp_path, disk).list_sequences() == list(range(100, 100 + reading_count))
+        ReadingQueue(tmp_path, disk)
+    save_proofs(tmp_path)
+    fill_disk(monkeypatch, tmp_path)
+    save_proofs(tmp_path, handover := create_proof(5, 50, replaced_seat=0))
+    assert decode((tmp_path / HANDOVERS_NAME).read_bytes(), Handovers) == (handover,)
+    assert {(tmp_path / name).stat().st_size for name in RESERVE_NAMES} == {RESERVE_FILE_SIZE}
 
 
 def test_saving_a_proof_needs_no_further_space(tmp_path):

@@ -17,6 +17,7 @@ from gridquorum.config.durable_files import (
     replace_file,
     write_slot,
 )
+from gridquorum.local_io.disk_reserve import release_reserve
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.epochs import Handovers
@@ -49,11 +50,15 @@ class ProofStore:
         proof, handovers = self._verifier.highest_proof, self._verifier.handovers
         if len(handovers) > self._handover_count:
             self._handover_count = len(handovers)
-            self._disk.start_operation(replace_file, self._handovers_path, encode(handovers), PRIVATE_MODE)
+            self._disk.start_operation(self._write_handovers, encode(handovers))
         if proof and _get_position(proof) > self._saved_position:
             self._saved_position = _get_position(proof)
             self._disk.start_operation(write_slot, self._slot_paths[0], encode(proof))
             self._slot_paths.reverse()
+
+    def _write_handovers(self, data: bytes) -> None:
+        with release_reserve(self._handovers_path.parent):
+            replace_file(self._handovers_path, data, PRIVATE_MODE)
 
     def _load_slot(self, path: Path) -> tuple[int, int]:
         """Return the position of its proof; zeros without a valid one."""

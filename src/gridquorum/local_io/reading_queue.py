@@ -5,10 +5,11 @@ import bisect
 import logging
 import os
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
-from itertools import filterfalse, islice
+from itertools import filterfalse, groupby, islice
 from pathlib import Path
 from typing import Final
 
@@ -16,6 +17,7 @@ from gridquorum.client import Client, SubmitResult
 from gridquorum.client.readings import CAUSE_BY_REASON, SignedReading
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_directory
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
+from gridquorum.local_io.disk_reserve import allocate_reserve, release_reserve
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import parse_entry
@@ -39,10 +41,9 @@ def _write_files(files: dict[Path, bytes]) -> None:
         replace_file(path, data, PRIVATE_MODE)
 
 
-def _remove_files(directory: Path, paths: list[Path]) -> None:
+def _remove_files(paths: list[Path]) -> None:
     for path in paths:
         path.unlink()
-    sync_directory(directory)
 
 
 def _read_file(path: Path) -> SignedReading | None:
@@ -63,15 +64,16 @@ class ReadingQueue:
         self._deferred_names: set[str] = set()
         self._directory = state_directory / "readings"
         self._directory.mkdir(exist_ok=True)
+        allocate_reserve(state_directory)
         sync_directory(state_directory)
         self._names = sorted(path.name for path in self._directory.glob("[0-9]*"))
         self._in_flight_names: set[str] = set()
         self._changed = asyncio.Event()
         # The monotonic time of the latest receipt, or at which the queue stopped being empty.
         self._progress_s = time.monotonic()
-        # Gets the ledger's next sequence number after each replay.
         # Of the last accepted reading before the latest implausible one.
         self.base_height: int | None = None
+        # Gets the ledger's next sequence number after each replay.
         self.on_replay: Callable[[int], None] = lambda _: None
         # Called after each receipt, before the reading's removal is started.
         self.on_receipt: Callable[[], None] = lambda: None
@@ -132,16 +134,33 @@ class ReadingQueue:
             return []
         return [Problem(ProblemCode.READINGS_UNSAVED, cause)]
 
-    def replace_readings(self, sign_again: Callable[[list[Reading]], Sequence[SignedReading]]) -> None:
+    def replace_readings(
+        self,
+        sign_again: Callable[[list[Reading]], Sequence[SignedReading]],
+        correct_reading: Callable[[Reading], Reading | None] = lambda reading: reading,
+    ) -> None:
         """Replace all queued readings. It blocks, so that no newer reading gets a lower number.
 
-        An interruption leaves each reading in its old version, its new one, or both.
+        `sign_again` gets the results of `correct_reading` in the order of time, and must keep their times.
+        Each old file is removed as soon as its new version is durable, so the disk's reserve suffices. An
+        interruption leaves each reading in its old version, its new one, or both.
         """
         paths = [self._directory / name for name in self._names]
         queued = self._disk.start_operation(lambda: list(map(_read_file, paths))).result()
-        self._names.clear()
-        self.add_readings(sign_again([item.reading for item in queued if item])).result()
-        self._disk.start_operation(_remove_files, self._directory, paths).result()
+        readings, paths_by_time = [], defaultdict[int | None, list[Path]](list)
+        for path, item in zip(paths, queued, strict=True):
+            reading = correct_reading(item.reading) if item else None
+            paths_by_time[reading.time_ms if reading else None].append(path)
+            readings += [reading] if reading else []
+        readings.sort(key=lambda reading: (reading.time_ms, reading.sequence))
+        with release_reserve(self._directory.parent):
+            signed = sign_again(readings)
+            self._names.clear()
+            for time_ms, items in groupby(signed, lambda item: item.reading.time_ms):
+                self.add_readings(list(items))
+                self._disk.start_operation(_remove_files, paths_by_time[time_ms])
+            self._disk.start_operation(_remove_files, paths_by_time[None])
+            self._disk.start_operation(sync_directory, self._directory).result()
 
     def add_readings(self, readings: Sequence[SignedReading]) -> Future[None]:
         """The future is done when all are durable. None is submitted before that."""

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_directory
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.health.clock import read_boot_id
+from gridquorum.local_io.disk_reserve import release_reserve
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 
 # A smaller change of the clock's offset is jitter. Readings are further apart, so they keep their order.
@@ -48,7 +49,7 @@ class ClockHistory:
 
     @property
     def has_correction(self) -> bool:
-        """Whether the queue may hold readings that `correct_readings` changes."""
+        """Whether the queue may hold readings that `correct_reading` changes."""
         return self._history is not None and self._history.true_offset_ms is not None
 
     def record_reading(self, sequence: int, offset_ms: int, previous_time_ms: int) -> None:
@@ -67,22 +68,17 @@ class ClockHistory:
         if history and any(abs(offset_ms - item) > MAX_CLOCK_SKEW_MS for item in history.offsets_ms):
             self._save_history(replace(history, true_offset_ms=offset_ms, end_sequence=end_sequence))
 
-    def correct_readings(self, readings: list[Reading]) -> list[Reading]:
-        """Return `readings` with their true times, in the order of time."""
+    def correct_reading(self, reading: Reading) -> Reading | None:
+        """Return `reading` with its true time; None if it must be dropped."""
         history = self._history
         if history is None or history.true_offset_ms is None:
-            return readings
-        corrected = []
-        for reading in readings:
-            step_index = bisect_right(history.sequences, reading.sequence) - 1
-            if step_index < 0 or reading.sequence >= history.end_sequence:
-                corrected.append(reading)
-                continue
-            time_ms = reading.time_ms + history.true_offset_ms - history.offsets_ms[step_index]
-            # Before its predecessor, a reading would look like a rollback. The next one covers its energy.
-            if time_ms > history.previous_time_ms:
-                corrected.append(replace(reading, time_ms=time_ms))
-        return sorted(corrected, key=lambda reading: (reading.time_ms, reading.sequence))
+            return reading
+        step_index = bisect_right(history.sequences, reading.sequence) - 1
+        if step_index < 0 or reading.sequence >= history.end_sequence:
+            return reading
+        time_ms = reading.time_ms + history.true_offset_ms - history.offsets_ms[step_index]
+        # Before its predecessor, a reading would look like a rollback. The next one covers its energy.
+        return replace(reading, time_ms=time_ms) if time_ms > history.previous_time_ms else None
 
     def clear_history(self) -> None:
         """The times of all readings so far stand."""
@@ -92,5 +88,6 @@ class ClockHistory:
             sync_directory(self._path.parent)
 
     def _save_history(self, history: _History) -> None:
-        replace_file(self._path, encode_versioned_file(_KIND, history), PRIVATE_MODE)
+        with release_reserve(self._path.parent):
+            replace_file(self._path, encode_versioned_file(_KIND, history), PRIVATE_MODE)
         self._history = history

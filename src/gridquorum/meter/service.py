@@ -190,7 +190,7 @@ class MeterService:
     def _correct_times(self) -> None:
         _logger.warning("the clock was wrong, so %d queued readings are signed again", len(self._queue))
         self._queue.replace_readings(
-            lambda readings: self._chain.renumber_readings(self._clock_history.correct_readings(readings), 0)
+            lambda readings: self._chain.renumber_readings(readings, 0), self._clock_history.correct_reading
         )
         self._clock_history.clear_history()
 
