@@ -1,5 +1,6 @@
 """Moving and restoring segments never removes or overwrites the only copy of a block."""
 
+import itertools
 import random
 from contextlib import closing
 from dataclasses import replace
@@ -125,6 +126,32 @@ def test_restore_fills_the_gap_of_a_running_validator_after_a_lost_disk(cold):
     disk.crash()
     assert_complete(open_store(disk), HEIGHT)
     assert restore_segments(disk, cold, DISTRICT) == []
+
+
+@pytest.mark.parametrize("operation_count", range(12))
+def test_sealing_that_ends_during_a_restore_replaces_no_restored_segment(cold, operation_count, monkeypatch):
+    """The job has read only heights 11 and 12, and ends before that many of the restore's syncs."""
+    disk, store = create_store()
+    store.install_snapshot([make_finalized(11)], make_state(11))
+    with monkeypatch.context() as patch:
+        patch.setattr(builders, "run_maintenance", lambda _: None)
+        run_rounds(store, HEIGHT)
+    monkeypatch.setattr("gridquorum.storage.store.MAX_PINNED_SEGMENT_COUNT", 0)
+    (job := store.take_maintenance_job()).run()
+    jobs, counter, sync_directory = [job], itertools.count(), disk.sync_directory
+
+    def finish_job_and_sync(*arguments):
+        if next(counter) == operation_count:
+            store.finish_maintenance_job(jobs.pop())
+        sync_directory(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(disk, "sync_directory", finish_job_and_sync)
+        assert restore_segments(disk, cold, DISTRICT) == MOVABLE
+    if jobs:
+        store.finish_maintenance_job(job)
+    run_maintenance(store)
+    assert_complete(store, HEIGHT)
 
 
 def test_restore_can_be_repeated_after_a_power_loss_at_any_point(cold):

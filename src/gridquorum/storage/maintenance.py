@@ -6,7 +6,13 @@ from typing import Final
 
 from gridquorum.protocol.blocks import FinalizedBlock
 from gridquorum.protocol.encoding import Digest
-from gridquorum.storage.archive import ArchiveReader, get_segment_heights, get_segment_name, write_segment
+from gridquorum.storage.archive import (
+    ArchiveReader,
+    get_notice_name,
+    get_segment_heights,
+    get_segment_name,
+    write_segment,
+)
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.history import History
 from gridquorum.storage.snapshots import is_first_of_span, write_snapshot
@@ -22,7 +28,7 @@ class Sealing:
     def __init__(self, disk: Disk, fingerprint: Digest, history: History, heights: range) -> None:
         self._disk = disk
         self._fingerprint = fingerprint
-        self._name = get_segment_name(heights)
+        self._name, self._notice_name = get_segment_name(heights), get_notice_name(heights)
         self._heights = range(heights.start, min(heights.stop, history.height + 1))
         self._source = history.copy_for_heights(heights)
         self._logged = dict(self._source.logged)
@@ -36,6 +42,10 @@ class Sealing:
 
     def publish(self, history: History) -> None:
         """On the store's thread, so that no read sees one file's index and another's chunks."""
+        # The job may have read the segment before it was restored. The next job merges the two.
+        if self._disk.has_file(self._notice_name):
+            self._disk.remove(_SEALING_NAME)
+            return
         self._disk.rename(_SEALING_NAME, self._name)
         self._disk.sync_directory(ARCHIVE_DIRECTORY)
         for height in self._heights:

@@ -26,6 +26,7 @@ from gridquorum.storage.manifest import MANIFEST_NAME
 from gridquorum.storage.snapshots import KEPT_SNAPSHOT_COUNT, list_snapshot_heights
 
 _PROBE_NAME: Final = f"{ARCHIVE_DIRECTORY}/probe{TEMPORARY_SUFFIX}"
+_MAX_COPY_ATTEMPT_COUNT: Final = 3
 
 
 class _ForkError(DamageError):
@@ -58,6 +59,7 @@ def move_segments(
                 continue
             _check_replaceable(history, FailStopDisk(destination), fingerprint, heights)
             _copy_segment(disk, destination, fingerprint, heights)
+            ArchiveReader(FailStopDisk(destination), fingerprint, len(heights)).check_segment(heights)
         except DamageError as error:
             failures.append((heights, error))
             continue
@@ -105,7 +107,7 @@ def restore_segments(
                 break
             try:
                 _check_same_ledger(history, ArchiveReader(source, fingerprint, len(heights)), heights)
-                _copy_segment(source, disk, fingerprint, heights)
+                _restore_segment(source, disk, history, fingerprint, heights)
             except DamageError as error:
                 failures.append((heights, error))
                 # Nothing would show that the further ones are of the other branch too.
@@ -113,10 +115,11 @@ def restore_segments(
                     break
                 continue
         # Otherwise an interrupted run has copied it.
-        elif not (checked.has_file(name + MOVED_SUFFIX) or any(height in history.gaps for height in heights)):
+        elif checked.has_file(name + MOVED_SUFFIX) or any(height in history.gaps for height in heights):
+            _create_empty_file(checked, get_notice_name(heights), "")
+        else:
             continue
         end_height = max(end_height, heights[-1])
-        _create_empty_file(checked, get_notice_name(heights), "")
         _remove_durably(checked, name + MOVED_SUFFIX)
         restored.append(heights)
     _raise_failures(failures, restored)
@@ -205,7 +208,16 @@ def _copy_segment(source: Disk, destination: Disk, fingerprint: Digest, heights:
         with suppress(OSError):
             destination.remove(name + TEMPORARY_SUFFIX)
         raise StorageError(f"the copy of heights {heights[0]} to {heights[-1]} failed: {error}") from error
-    ArchiveReader(checked, fingerprint, len(heights)).check_segment(heights)
+
+
+def _restore_segment(source: Disk, disk: Disk, history: History, fingerprint: Digest, heights: range) -> None:
+    """Until the notice exists, the validator's sealing can replace the copy. So the check follows it."""
+    for _ in range(_MAX_COPY_ATTEMPT_COUNT):
+        _copy_segment(source, disk, fingerprint, heights)
+        _create_empty_file(FailStopDisk(disk), get_notice_name(heights), "")
+        if _is_intact(history, heights):
+            return
+    history.archive.check_segment(heights)
 
 
 def _raise_failures(failures: list[tuple[range, DamageError]], copied: list[range]) -> None:
