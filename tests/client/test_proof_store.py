@@ -115,6 +115,15 @@ def test_restarted_client_checks_its_stored_proof_before_it_subscribes(tmp_path,
         asyncio.run(connect_client(verifier))
 
 
+@run_in_loop
+async def test_witness_without_a_proof_shows_that_it_is_no_reader(tmp_path):
+    """A serving validator sends no WitnessRequest on a connection that may be a reader's."""
+    with open_store(tmp_path) as (_, verifier), closing(Client(verifier, create_key("meter"))) as client:
+        connection = mock.Mock(round_trip_s=0)
+        client.links.add_connection(client.links.order[0], connection)
+        connection.send.assert_called_once_with(encode(BranchCheck(0)))
+
+
 def test_only_a_verifier_with_a_store_answers_as_a_witness(tmp_path):
     request = WitnessRequest(ZERO_DIGEST, 0, 0)
     assert not Verifier(GENESIS).answer_witness_request(request).has_stored_proofs

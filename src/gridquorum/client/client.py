@@ -149,7 +149,9 @@ class Client:
     def _check_branch(self, validator: int) -> None:
         """Call before subscribing, so that a fork shows before a later proof replaces the stored one."""
         height = self._disconnect_height or self.verifier.stored_height
-        if height and validator not in self._checked_validators:
+        # A validator asks for no proof on a connection that has sent nothing, since it may be a reader's.
+        is_idle_witness = self.verifier.is_persistent and not self.has_standbys
+        if (height or is_idle_witness) and validator not in self._checked_validators:
             self._checked_validators.add(validator)
             self.links.connections[validator].send(encode(BranchCheck(height)))
 

@@ -100,7 +100,7 @@ class RowRequest(Record, frozen=True, tag=5):
 class BranchCheck(Record, frozen=True, tag=6):
     """Asks for an update of the client's highest height, which shows whether a loss has discarded that block.
 
-    A validator below `height` answers before its first later update.
+    A validator below `height` answers before its first later update. Height 0 gets no answer.
     """
 
     height: Counter
