@@ -12,7 +12,13 @@ from gridquorum.storage.store import StoreLimits
 from gridquorum.validator import chain
 from gridquorum.validator.catch_up import sync, sync_server
 from gridquorum.validator.hosting.maintenance import GRACE_TICK_COUNT, JobPacer
-from gridquorum.validator.messages import BlockProposal, HistoryRequest, HistoryResponse, SyncResponse
+from gridquorum.validator.messages import (
+    BlockProposal,
+    HistoryRequest,
+    HistoryResponse,
+    SyncResponse,
+    WitnessProof,
+)
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.district import get_key
 from tests.simulator.scripting import FOREVER_MS, drop_messages, heal_network, record_messages
@@ -204,6 +210,23 @@ def test_claim_without_a_proof_raises_no_response_limit(create_cluster):
     max_bytes, status = node.catch_up.get_max_response_bytes(), node.peers.by_index[1].status
     node.receive_from_peer(1, replace(status, height=10_000, proof_height=10_000, snapshot_mib=4000))
     assert node.catch_up.get_max_response_bytes() == max_bytes
+
+
+@pytest.mark.parametrize("honest_count", [0, 1])
+def test_false_claim_with_a_proof_raises_no_response_limit_after_a_partition(create_cluster, honest_count):
+    """The dishonest peer reconnects first. The laggard has old statuses of those that are still cut off."""
+    cluster = create_cluster(validator_count=7, min_round_count=ROUND_COUNT)
+    run_blocks(cluster, 5)
+    node, ahead = cluster.hosts[0].node, cluster.hosts[1].node
+    drop_messages(cluster, lambda sender, receiver, _: cluster.hosts[0] in (sender, receiver))
+    run_blocks(cluster, 40)
+    for peer in range(2 + 3 * honest_count, 7):
+        node.disconnect_peer(peer)
+    node.receive_from_peer(1, WitnessProof(ahead.store.read_proof(ahead.store.height)))
+    for peer, snapshot_mib in enumerate((4000, 1)[: 1 + honest_count], 1):
+        status = replace(node.peers.by_index[peer].status, height=ahead.chain.height)
+        node.receive_from_peer(peer, replace(status, snapshot_mib=snapshot_mib))
+    assert node.catch_up.get_max_response_bytes() < 1 << 30
 
 
 @pytest.mark.parametrize(("delay_ms", "delay_factor"), [(200.0, 1.0), (100.0, 1.5)])

@@ -266,10 +266,18 @@ class CatchUp:
         return heard_count + 1 >= self._simplex.committee.quorum
 
     def _estimate_snapshot_bytes(self, statuses: list[Status]) -> int:
-        """One of the f + 1 highest claims is honest. Of fewer claims, the highest may be the true one."""
+        """One of the f + 1 highest claims is honest.
+
+        Of fewer claims, the highest may be that of a loss's only survivor. Without a loss, at most f - 1
+        honest peers lack a proved block, and f - 1 beside a false claimant pretend to.
+        """
         claims_mib = sorted((status.snapshot_mib for status in statuses), reverse=True)
-        max_faulty = self._simplex.committee.max_faulty
-        return min(claims_mib[max_faulty if len(claims_mib) > max_faulty else 0] << 20, MAX_STATE_BYTES)
+        max_faulty, height = self._simplex.committee.max_faulty, self._chain.height + MAX_SYNC_DIGEST_COUNT
+        if len(claims_mib) > max_faulty:
+            return min(claims_mib[max_faulty] << 20, MAX_STATE_BYTES)
+        others = filter(None, (peer.status for peer in self._peers.by_index.values()))
+        lacking_count = sum(status.height <= height < status.proof_height for status in others)
+        return min(claims_mib[0] << 20, MAX_STATE_BYTES) if lacking_count > 2 * (max_faulty - 1) else 0
 
     def _list_transfer_sizes(self) -> list[int]:
         return [size for size in map(self.get_partial_bytes, self._asked_peers) if size >= MIN_TRANSFER_BYTES]
