@@ -3,6 +3,7 @@
 import asyncio
 from decimal import Decimal
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -10,16 +11,17 @@ from gridquorum.config.client_config import Credentials
 from gridquorum.equipment.config import SunSpecConfig
 from gridquorum.equipment.driver import DeviceError
 from gridquorum.health.problems import ProblemCode
+from gridquorum.local_io import reading_queue
 from gridquorum.market.metering.meter_table import IS_SUSPENDED
+from gridquorum.meter import lost_counts
 from gridquorum.meter import service as service_module
-from gridquorum.meter.lost_counts import restore_counts
+from gridquorum.meter.lost_counts import CountRestorer, restore_counts
 from gridquorum.meter.polling import SampleAssembler
 from gridquorum.meter.service_records import apply_service_records
 from gridquorum.protocol.changes import AppliedChange, TimedMeterExchange
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.registers import MAX_GLITCH_MS
 from tests.deployment import founders
-from tests.known_bugs import mark_known_bug
 from tests.market.district import create_key
 from tests.meter.test_service import Bench
 
@@ -137,20 +139,39 @@ def test_sign_command_names_a_register_that_is_coarser_than_its_card(resolution_
     assert ["multiples of 1000 Wh" in output for output in outputs] == [False] * 5 + [resolution_wh > 1] * 2
 
 
-@mark_known_bug("journal/bugs/bug-overflow-count-lost.md")
-def test_lost_count_of_overflows_suspends_no_meter_that_signs_offline_for_hours(bench):
+@pytest.mark.parametrize("write_count", [None, 2, 4])
+@pytest.mark.parametrize("values_wh", [(900, 1200, 1500, 1800, 2100), (600.3, 600.3, 600.3, 600.3, 900.7)])
+def test_lost_count_of_overflows_suspends_no_meter_that_signs_offline_for_hours(
+    values_wh, write_count, bench, monkeypatch
+):
+    """With a `write_count`, the service crashes while it signs its queue again."""
     entries_by_height, gateway = {}, Gateway(bench)
     bench.create_blocks = lambda entry: [entries_by_height.setdefault(bench.district.height + 1, [entry])]
-    for value_wh in (429_496_000, 600):
+
+    async def collect_own_entries(height):
+        entries, header = dict(enumerate(entries_by_height[height])), bench.headers[height]
+        return SimpleNamespace(value=entries, proof=SimpleNamespace(header=header))
+
+    monkeypatch.setattr(lost_counts, "Reader", lambda *_: mock.Mock(collect_own_entries=collect_own_entries))
+    for value_wh in (429_496_000, 600.3):
         gateway.sign_value(value_wh)
         bench.drain(gateway.service)
     gateway = Gateway(bench, "empty")
-    for value_wh in (900, 1200, 1500, 1800):
+    CountRestorer(None, bench.credentials.key, gateway.service, gateway.assembler)
+    for value_wh in values_wh:
         gateway.sign_value(value_wh)
         bench.district.time_ms += MAX_GLITCH_MS // 2
+    queued_count = gateway.service.get_status().queued_reading_count
+    bench.reasons.clear()
+    if write_count:
+        writes = [reading_queue._write_files] * write_count + [mock.Mock(side_effect=OSError)]
+        with monkeypatch.context() as patch, pytest.raises(ExceptionGroup):
+            patch.setattr(reading_queue, "_write_files", lambda files: writes.pop(0)(files))
+            bench.runner.run(asyncio.wait_for(gateway.service.submit_readings(), 10))
+        gateway = Gateway(bench, "empty")
     bench.drain(gateway.service)
-    entries = entries_by_height.get(gateway.service.get_base_height(), [])
-    restore_counts(entries, bench.credentials.key.public_key, gateway.service, gateway.assembler)
-    gateway.sign_value(2100)
+    assert gateway.sign_value(2400) == round(MODULUS_WH + 2400)
     bench.drain(gateway.service)
+    assert bench.reasons[0] == Reason.IMPLAUSIBLE_REGISTER and set(bench.reasons[1:]) == {None}
+    assert len(bench.reasons) > queued_count + 1
     assert not bench.district.state.metering.table[1, IS_SUSPENDED]

@@ -46,6 +46,8 @@ class RegisterHistory(msgspec.Struct, frozen=True):
     # The age and the values of the latest sample without a glitch, from which overflows are counted.
     reference: tuple[int, tuple[int, ...]] | None = None
     card_check: tuple[tuple[int, ...], ...] = ()
+    # While the queue is signed again, by register: its last saved value, and the overflows that it lacked.
+    restored_counts_wh: tuple[tuple[int, int], ...] = ()
 
 
 NO_HISTORY: Final = RegisterHistory()
@@ -124,12 +126,14 @@ class ReadingChain:
         """Whether the chain was renumbered after it had signed the reading with `sequence`."""
         return self._tip is not None and sequence < self._tip.min_sequence
 
-    def renumber_readings(self, readings: Iterable[Reading], next_sequence: int) -> list[SignedReading]:
+    def renumber_readings(
+        self, readings: Iterable[Reading], next_sequence: int, history: RegisterHistory | None = None
+    ) -> list[SignedReading]:
         """Continue beyond the ledger's `next_sequence` and the tip, and sign each distinct sample again."""
         sequence = max(next_sequence, self.last_sequence)
         sequence += RENUMBERING_GAP + secrets.randbelow(RENUMBERING_RANGE)
         distinct = {(reading.time_ms, reading.registers_wh): reading for reading in readings}
-        tip = _ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence, history=self.history)
+        tip = _ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence, history=history or self.history)
         return self._extend_chain(tip, distinct.values())
 
     def _create_tip(self, time_ms: int) -> _ChainTip:

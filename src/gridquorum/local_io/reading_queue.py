@@ -6,7 +6,7 @@ import logging
 import os
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from itertools import filterfalse, groupby, islice
@@ -32,6 +32,8 @@ MAX_IN_FLIGHT_READING_COUNT: Final = 64
 RESERVED_BLOCK_COUNT: Final = 8
 # Longer than a change of relay takes.
 MAX_RECEIPT_WAIT_S: Final = 30.0
+# The ledger has not compared such a reading's registers.
+_UNCHECKED_REASONS: Final = (Reason.REPLAY, Reason.FUTURE_READING)
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -75,6 +77,8 @@ class ReadingQueue:
         self.base_height: int | None = None
         # Gets the ledger's next sequence number after each replay.
         self.on_replay: Callable[[int], None] = lambda _: None
+        # While it is set, one reading is in flight. It is awaited if that one is implausible, and then unset.
+        self.review_rejection: Callable[[], Awaitable[None]] | None = None
         # Called after each receipt, before the reading's removal is started.
         self.on_receipt: Callable[[], None] = lambda: None
         # By meter key: the latest such number.
@@ -193,7 +197,7 @@ class ReadingQueue:
             while True:
                 self._changed.clear()
                 names = filterfalse(self._deferred_names.__contains__, self._names)
-                for name in islice(names, MAX_IN_FLIGHT_READING_COUNT):
+                for name in islice(names, 1 if self.review_rejection else MAX_IN_FLIGHT_READING_COUNT):
                     if name not in self._in_flight_names:
                         self._in_flight_names.add(name)
                         tasks.create_task(self._submit_reading(client, name, self._deferred_keys))
@@ -216,6 +220,10 @@ class ReadingQueue:
                 self.on_replay(result.next_sequence)
             if name in self:
                 self._record_result(name, result)
+            if self.review_rejection and result.rejection not in _UNCHECKED_REASONS:
+                if result.rejection == Reason.IMPLAUSIBLE_REGISTER:
+                    await self.review_rejection()
+                self.review_rejection = None
         if name in self and not is_deferred:
             self._disk.start_operation((self._directory / name).unlink)
             self._names.remove(name)

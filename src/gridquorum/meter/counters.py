@@ -1,9 +1,13 @@
 """Makes one energy register of a device continuous across its overflows and its false zeros."""
 
 import math
+from collections.abc import Sequence
 from decimal import Decimal
 from typing import Final
 
+from msgspec.structs import replace
+
+from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.registers import (
     MAX_GLITCH_MS,
     NARROW_REGISTER_MODULUS,
@@ -14,6 +18,16 @@ from gridquorum.protocol.registers import (
 
 # A fall below this share of a counter's range is passed on as it is, and not taken for almost a whole turn.
 MAX_FALL_FRACTION: Final = Decimal("0.001")
+
+
+def add_overflows(counts_wh: Sequence[tuple[int, int]], reading: Reading) -> Reading:
+    """`counts_wh` is a `restored_counts_wh`. A value that has its overflows stays, as does a failed read."""
+    registers_wh = list(reading.registers_wh)
+    for register, (saved_wh, overflows_wh) in enumerate(counts_wh):
+        if overflows_wh and (value_wh := registers_wh[register]) < saved_wh and value_wh:
+            # The two terms were rounded apart.
+            registers_wh[register] += overflows_wh + (value_wh + overflows_wh == saved_wh - 1)
+    return replace(reading, registers_wh=tuple(registers_wh))
 
 
 class CounterTracker:
@@ -47,18 +61,19 @@ class CounterTracker:
     def forget_reference(self) -> None:
         self._reference = self._implausible_ms = None
 
-    def restore_count(self, saved: tuple[float, int]) -> bool:
-        """Return whether `saved`, which is like `last_signed`, has shown overflows that this one lacked."""
+    def restore_count(self, saved: tuple[float, int]) -> int:
+        """Return the energy of the overflows that `saved`, which is like `last_signed`, adds to the count."""
         if self._latest is None or self._reference is None or not (modulus_wh := self._latest[2]):
-            return False
+            return 0
         tracker = CounterTracker(
             self._rating_w, self._resolution_wh, self._max_age_ms, self._is_zero_a_code, saved
         )
         value_wh = tracker.convert_value(*self._latest) or 0
         if tracker.is_implausible or value_wh - self._reference[1] < modulus_wh / 2:
-            return False
+            return 0
+        old_wh = round(self._latest[1]) if self.is_implausible else self._reference[1]
         self._reference, self._implausible_ms = tracker.reference, None
-        return True
+        return value_wh - old_wh
 
     def convert_value(self, time_ms: float, value_wh: Decimal, modulus_wh: Decimal | None) -> int | None:
         """Return the value to sign, or None for a 0 that may mean "not available".

@@ -32,7 +32,7 @@ from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.mqtt import MqttInput, MqttSession
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
 from gridquorum.meter.config import MeterConfig
-from gridquorum.meter.lost_counts import follow_rejections
+from gridquorum.meter.lost_counts import CountRestorer
 from gridquorum.meter.polling import MAX_REGISTER_WH, SampleAssembler, check_devices, load_pins
 from gridquorum.meter.sample_gate import SampleGate, SampleHandler
 from gridquorum.meter.service import MeterService, MeterStatus
@@ -101,7 +101,7 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
                 )
                 service.get_reference = assembler.get_reference
                 trackers.append(assembler)
-                tasks.append(follow_rejections(verifier, credentials.key, service, assembler))
+                tasks.append(CountRestorer(verifier, credentials.key, service, assembler).follow_rejections())
                 poller = Poller(
                     drivers, load_pins(chain_base_path, devices).guard_handler(assembler.add_snapshot)
                 )

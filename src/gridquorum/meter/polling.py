@@ -98,6 +98,11 @@ class SampleAssembler:
                     poll_ms, min(card.max_sample_ages_ms[2 * index : 2 * index + 2])
                 )
 
+    @property
+    def has_snapshots(self) -> bool:
+        """Whether every device has answered since the start."""
+        return all(end_ms > -float("inf") for _, end_ms in self._latest.values())
+
     def get_reference(self) -> tuple[int, tuple[int, ...]]:
         """Return the registers' latest plausible values, and the time of the oldest."""
         references = [counter.reference for counter in self._counters.values()]
@@ -109,11 +114,11 @@ class SampleAssembler:
         age_ms = self._clock.get_monotonic_ms() - min(polled_ms, default=self._clock.get_monotonic_ms())
         return self._clock.get_time_ms() - round(age_ms), tuple(item[1] if item else 0 for item in references)
 
-    def restore_counts(self, time_ms: int, registers_wh: Sequence[int]) -> bool:
-        """Return whether this saved reading has restored a counter's overflows."""
+    def restore_counts(self, time_ms: int, registers_wh: Sequence[int]) -> tuple[int, ...]:
+        """Return by register the energy of the overflows that this saved reading has restored."""
         saved_ms = self._clock.get_monotonic_ms() - (self._clock.get_time_ms() - time_ms)
         pairs = zip(self._counters.values(), registers_wh, strict=True)
-        return sum(counter.restore_count((saved_ms, value_wh)) for counter, value_wh in pairs) > 0
+        return tuple(counter.restore_count((saved_ms, value_wh)) for counter, value_wh in pairs)
 
     def find_fall_origin_ms(self) -> int | None:
         """Return the time of `get_reference` while a register's value cannot follow it."""

@@ -2,8 +2,9 @@
 
 import logging
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -20,6 +21,7 @@ from gridquorum.local_io.proof_store import ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.meter.card_check import CardCheck
 from gridquorum.meter.clock_history import ClockHistory
+from gridquorum.meter.counters import add_overflows
 from gridquorum.meter.offsets import LastSample, OffsetTracker
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
 from gridquorum.network import Clock
@@ -66,7 +68,7 @@ class MeterService:
         elif any(map(self._chain.is_superseded, self._queue.list_sequences())):
             # Before any submission: a saved reading with a new number would make all earlier ones replays.
             _logger.warning("completing an interrupted renumbering of the queued readings")
-            self._queue.replace_readings(lambda readings: self._chain.renumber_readings(readings, 0))
+            self._sign_queue_again(self._chain.history)
         self._policy = self._create_policy()
         self._card_check = CardCheck(card, self._chain.history.card_check)
         self._offsets = self._load_offsets()
@@ -146,6 +148,19 @@ class MeterService:
         """Return the height of the reading after which the ledger has last found one implausible."""
         return self._queue.base_height
 
+    def set_rejection_review(self, review: Callable[[], Awaitable[None]]) -> None:
+        """If the first reading is implausible, the others wait for `review`, which may `restore_counts`."""
+        self._queue.review_rejection = review
+
+    def restore_counts(self, saved_wh: Sequence[int], overflows_wh: Sequence[int]) -> None:
+        """Add `overflows_wh` to the queued readings, which follow the ledger's last one with `saved_wh`."""
+        self._sign_queue_again(
+            RegisterHistory(restored_counts_wh=tuple(zip(saved_wh, overflows_wh, strict=True)))
+        )
+        # The policy's earlier samples lack the overflows, and the step to the true value is no glitch.
+        self._policy = self._create_policy()
+        self.forget_registers()
+
     def find_fall_origin_ms(self) -> int | None:
         return self._offsets.find_fall_origin_ms()
 
@@ -185,6 +200,13 @@ class MeterService:
             self._offsets.list_jumps(time_ms),
             reference and (time_ms - reference[0], reference[1]),
             self._card_check.states,
+        )
+
+    def _sign_queue_again(self, history: RegisterHistory) -> None:
+        """`history` is durable before the queue changes, so a restart completes the change."""
+        self._queue.replace_readings(
+            lambda readings: self._chain.renumber_readings(readings, 0, history),
+            partial(add_overflows, history.restored_counts_wh),
         )
 
     def _correct_times(self) -> None:
