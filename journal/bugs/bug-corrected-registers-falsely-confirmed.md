@@ -11,8 +11,12 @@ Registers in the roster would have been simpler, but every member can read that.
 
 **Cost.** A repeated command with registers submits one entry.
 
-**Still open.** Opening registers that are too high cannot be refuted when they are signed, since the new meter has no reading yet. Its readings are rejected until a rebase.
+**Mistyped opening registers.** They cannot be refuted when they are signed, since the new meter has no reading yet. Its readings were rejected, and after 90 minutes it was suspended as `meter_rollback`.
+Now a jump from the recorded value that lasts as long replaces that value by the first reading's, in the meter's row and in its installation. Replacing it at once would let a first glitch erase a true record.
+A thief gains nothing, since it could as well have turned back to the stated value. The readings of those 90 minutes stay rejected, so their energy is spread by the rows, and the time before the first reading has none.
+
+A register that really shows 0 looks like a failed read. It refutes the record only if the other register of its market has a value, or the card does not rate that market.
 
 **Tests.** `tests/membership/test_register_commands.py::test_repeated_record_is_confirmed_only_with_the_registers_that_have_applied`, and the tests of closing and repeated registers in `test_recorded_registers.py`.
 
-**Expected failure.** `test_mistyped_opening_registers_are_refused_or_cost_no_later_readings` in `tests/membership/test_recorded_registers.py`.
+`test_first_reading_stands_in_for_mistyped_opening_registers` has the opening registers.

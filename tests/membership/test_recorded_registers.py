@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit.cases import list_flags
 from gridquorum.market.credit.meter_cases import RULE_SILENT_METER
+from gridquorum.market.metering.readings import RULE_ROLLBACK
 from gridquorum.market.settlement import open_days
 from gridquorum.market.settlement.clearing import _compute_term_debts
 from gridquorum.protocol.cases import MeteredService, MeterService
@@ -254,15 +255,46 @@ def test_joiners_collateral_does_not_depend_on_when_its_join_is_approved(delay_c
     assert _compute_term_debts(district.state.roster.topology, clearing, period)[3] == 1000 * term_count
 
 
-@mark_known_bug("journal/bugs/bug-corrected-registers-falsely-confirmed.md")
-def test_mistyped_opening_registers_are_refused_or_cost_no_later_readings():
-    district = start_district()
-    reasons = submit_service(district, "new", district.time_ms, opening_wh=50_000_000)
-    district.meters = {"new": (0, ZERO_DIGEST)}
+@pytest.mark.parametrize("silent_count", [0, 16])
+@pytest.mark.parametrize("error_wh", [3 * DRAWN_WH, 50_000_000, -100_000_000])
+@pytest.mark.parametrize("name", [SITE, "new"], ids=["rebase", "exchange"])
+def test_first_reading_stands_in_for_mistyped_opening_registers(
+    name, error_wh, silent_count, tmp_path, monkeypatch
+):
+    """With a `silent_count`, a day with the mistyped registers is final before that reading."""
+    shorten_days(monkeypatch, 6)
+    monkeypatch.setattr(open_days, "MIN_DEADLINE_MS", 0)
+    monkeypatch.setattr(open_days, "DAY_MS", 0)
+    district = start_unconfirmed_district()
+    earlier_wh, published = sum_final_wh(district, SITE), collect_final_days(monkeypatch)
+    (last_wh, _), opening_wh = district.meters.pop(SITE), 200_000_000
+    assert submit_service(district, name, district.time_ms, last_wh, opening_wh + error_wh) == []
+    if silent_count:
+        skip_intervals(district, silent_count)
+    district.meters[name] = (opening_wh, ZERO_DIGEST)
+    for _ in range(10):
+        end_ms = (district.get_interval() + 1) * INTERVAL_MS
+        outcome = district.commit(district._sign_readings(end_ms), elapsed_ms=end_ms - district.time_ms)
+    assert not outcome.rejections
+    assert RULE_ROLLBACK not in [flag.rule for flag in list_flags(district.state.credit.cases)]
+    skip_intervals(district, 12)
+    district.finish_due_work()
+    assert finalize_days(district.state, published).sum_energy_wh(SITE) - earlier_wh == 21 * DRAWN_WH
+    check_statement(open_reader(tmp_path / "copy", district.seal_ledger(), SITE), SITE)
+
+
+@pytest.mark.parametrize("opening_wh", [(0, 500, 0, 0), (500, 0, 500, 0)], ids=["direction", "market"])
+def test_opening_value_of_a_register_that_shows_0_is_refuted(opening_wh):
+    district = start_unconfirmed_district()
+    card = replace(create_meter_card("new"), specification=(create_meter_card("new").rating_w[0], 0))
+    service = MeteredService(district.height, SITE, 0, card, district.time_ms, None, opening_wh)
+    signers = ("owner", SITE), ("feeder", 0)
+    assert district.list_reasons([district.sign_with(service, *signer) for signer in signers]) == []
+    district.meters = {"new": (500, ZERO_DIGEST)}
     for _ in range(8):
         end_ms = (district.get_interval() + 1) * INTERVAL_MS
         outcome = district.commit(district._sign_readings(end_ms), elapsed_ms=end_ms - district.time_ms)
-    assert reasons or not outcome.rejections
+    assert not outcome.rejections
 
 
 @mark_known_bug("journal/bugs/bug-joiner-pays-before-first-reading.md")

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.audit.statement.amounts import (
     TRADE_KEYS,
@@ -23,11 +24,20 @@ from gridquorum.audit.statement.records import BilledDay, BilledInterval, Record
 from gridquorum.audit.statement.trades import iterate_positions
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.provisional_run import get_window
-from gridquorum.protocol.billed_meters import BilledMeter
+from gridquorum.protocol.billed_meters import Anchor, BilledMeter
 from gridquorum.protocol.bills import Bill, LineKind
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT
+
+
+def _continues_anchors(meter: BilledMeter, anchors: tuple[Anchor, ...]) -> bool:
+    """`anchors` end the previous day. They may hold opening registers that readings have since refuted."""
+    corrected = tuple(
+        replace(anchor, registers_wh=opening_wh) if anchor.time_ms == meter.start_ms else anchor
+        for anchor, opening_wh in zip(anchors, meter.opening_registers_wh, strict=True)
+    )
+    return meter.anchors in (anchors, corrected)
 
 
 class CheckedInterval(NamedTuple):
@@ -124,7 +134,7 @@ class _Recomputer:
                 continue
             energy = self._meter.measure_day(day, cutoff_heights[index])
             is_continued = all(
-                energy.anchors.get(meter.installation, meter.anchors) == meter.anchors
+                _continues_anchors(meter, energy.anchors.get(meter.installation, meter.anchors))
                 for following in records.days[index + 1 : index + 2]
                 for meter in following.bill.meters
                 # A later one may yet get its opening registers.

@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.market.metering.usage import SPAN_COLUMN_COUNT
+from gridquorum.market.metering.usage import END_MS, SPAN_COLUMN_COUNT
 from gridquorum.protocol.encoding import DIGEST_SIZE, Record
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.payloads import NO_POWER_BOUNDS, REMEMBERED_READING_COUNT
@@ -46,7 +46,7 @@ RATINGS_W: Final = 0
 CARD_RESOLUTIONS_WH: Final = RATINGS_W + MARKET_COUNT
 MAX_AGES_MS: Final = CARD_RESOLUTIONS_WH + REGISTER_COUNT
 IS_SERVICED: Final = MAX_AGES_MS + REGISTER_COUNT
-# The opening registers of its latest record, as a sample, until a reading has followed them.
+# The opening registers of its latest record, as a sample. It has a time until a reading has followed them.
 OPENING: Final = IS_SERVICED + 1
 # IS_REFUSED is about the registers of the latest reading.
 IS_SUSPENDED, LAST_TIME_MS, LINK_COUNT, IS_REFUSED = range(OPENING + SAMPLE_SIZE, OPENING + SAMPLE_SIZE + 4)
@@ -105,6 +105,10 @@ def set_opening(meter: Int64Array, time_ms: int, height: int, registers_wh: Sequ
         meter[OPENING : OPENING + OFFSETS_WH] = time_ms, height, *registers_wh
 
 
+def get_openings_wh(table: Int64Array) -> Int64Array:
+    return table[:, OPENING + REGISTERS_WH : OPENING + OFFSETS_WH]
+
+
 def rebase_meter(meter: Int64Array, time_ms: int) -> None:
     """Forget the registers and the chain, as a service record with `time_ms` and the same key does."""
     last_time_ms = max(meter[LAST_TIME_MS], time_ms)
@@ -121,6 +125,11 @@ def locate_history(register: int) -> int:
 
 def has_sample(meter: Int64Array, column: int) -> bool:
     return bool(meter[column + TIME_MS] != NO_SAMPLE_MS)
+
+
+def has_recorded_base(meter: Int64Array) -> bool:
+    """Whether the base is still a record's opening registers."""
+    return bool(0 < meter[BASE + HEIGHT] == meter[OPENING + HEIGHT] and not meter[LAST_SPAN + END_MS])
 
 
 def copy_columns(source: Int64Array, target: Int64Array, count: int) -> None:

@@ -4,6 +4,9 @@ A reading is compared with the meter's *base*, its last accepted one. Each regis
 advanced by no more than the card allows. The register alone may do so instead, since a gateway that has lost
 its state starts at offsets of 0. Any other reading is refused, and so is one with a register that shows no
 value. `rollbacks.py` decides whether the base was wrong, and whether the meter is suspended.
+
+A record's opening value that the meter has never shown is no rollback, but a wrong record. The first reading
+then stands in for it. A thief gains nothing by that: it could as well turn back to the stated value.
 """
 
 from typing import Final
@@ -11,20 +14,28 @@ from typing import Final
 from gridquorum.market.metering.meter_table import (
     BASE,
     EXCESSES_WH,
+    HEIGHT,
+    HISTORY_SIZE,
     IS_EXPLAINED,
     IS_REFUSED,
+    JUMP_MS,
+    JUMP_VALUE_WH,
     LAST_ADVANCE_MS,
     LATEST,
     METERING_START_MS,
     NO_SAMPLE_MS,
     OFFSETS_WH,
     OPENING,
+    ORIGIN_HEIGHT,
+    ORIGIN_MS,
     REBASE_MS,
+    REGISTERS_WH,
     SAMPLE_SIZE,
     TIME_MS,
     UNCOUNTED_MS,
     UNCOUNTED_WH,
     copy_columns,
+    has_recorded_base,
     has_sample,
     locate_history,
 )
@@ -33,6 +44,7 @@ from gridquorum.market.metering.register_steps import (
     is_step_possible,
     measure_net_step_wh,
     measure_raw_step_wh,
+    measure_step_wh,
 )
 from gridquorum.market.metering.rollbacks import (
     is_failed_read,
@@ -67,10 +79,14 @@ def validate_registers(meter: Int64Array, sample: Int64Array, span: Int64Array) 
         _start_at_sample(meter, sample, False)
         return VALID
     for register in range(REGISTER_COUNT):
-        step_wh = span[FIRST_STEP_WH + register] = _find_step_wh(meter, sample, register)
-        is_valid &= step_wh != _IMPOSSIBLE
+        step_wh = _find_step_wh(meter, sample, register)
         if track_register(meter, sample, register):
-            return ROLLED_BACK + register
+            if not _is_opening_refuted(meter, sample, register):
+                return ROLLED_BACK + register
+            _replace_opening(meter, register)
+            step_wh = _find_step_wh(meter, sample, register)
+        span[FIRST_STEP_WH + register] = step_wh
+        is_valid &= step_wh != _IMPOSSIBLE
         # A low value that has passed the base again is still low.
         has_offset = sample[OFFSETS_WH + register] != 0 or base[OFFSETS_WH + register] != 0
         is_valid &= has_offset or not is_still_low(meter[locate_history(register) :])
@@ -107,6 +123,26 @@ def _prepare_base(meter: Int64Array, time_ms: int) -> None:
         meter[OPENING + TIME_MS] = NO_SAMPLE_MS
     elif time_ms < meter[METERING_START_MS]:  # The installer may still reset the registers.
         meter[BASE + TIME_MS] = meter[LATEST + TIME_MS] = NO_SAMPLE_MS
+
+
+def _is_opening_refuted(meter: Int64Array, sample: Int64Array, register: int) -> bool:
+    """Whether the register's open jump has left the recorded opening value, and `sample` continues it."""
+    history, base = meter[locate_history(register) :], meter[BASE:]
+    elapsed_ms = sample[TIME_MS] - history[JUMP_MS]
+    step_wh = measure_step_wh(
+        meter, register, history[JUMP_VALUE_WH], sample[REGISTERS_WH + register], elapsed_ms
+    )
+    is_first = history[ORIGIN_MS] == base[TIME_MS] and history[ORIGIN_HEIGHT] == base[HEIGHT]
+    return bool(
+        has_recorded_base(meter) and is_first and is_step_possible(meter, register, step_wh, elapsed_ms)
+    )
+
+
+def _replace_opening(meter: Int64Array, register: int) -> None:
+    history = meter[locate_history(register) :]
+    meter[BASE + REGISTERS_WH + register] = meter[OPENING + REGISTERS_WH + register] = history[JUMP_VALUE_WH]
+    for column in range(HISTORY_SIZE):
+        history[column] = 0
 
 
 def _start_at_sample(meter: Int64Array, sample: Int64Array, is_recorded: bool) -> None:

@@ -15,6 +15,7 @@ register that keeps falling.
 from typing import Final
 
 from gridquorum.market.metering.meter_table import (
+    BASE,
     DEFICIT_WH,
     EXCESS_OVER_PREVIOUS_WH,
     FALL_COUNT,
@@ -38,11 +39,13 @@ from gridquorum.market.metering.meter_table import (
     RISES_WH,
     TIME_MS,
     UNSET_UNTIL_MS,
+    has_recorded_base,
     has_sample,
     locate_history,
 )
 from gridquorum.market.metering.register_steps import (
     MAX_STEP_WH,
+    get_rating_w,
     get_resolution_wh,
     is_step_possible,
     measure_raw_step_wh,
@@ -76,9 +79,20 @@ def is_failed_read(meter: Int64Array, sample: Int64Array) -> bool:
     for register in range(REGISTER_COUNT):
         value_wh, last_wh = sample[REGISTERS_WH + register], meter[LATEST + REGISTERS_WH + register]
         is_failed |= value_wh == NOT_AVAILABLE_WH
-        if value_wh == 0 and last_wh > 0 and has_sample(meter, LATEST):
+        if (
+            value_wh == 0
+            and last_wh > 0
+            and has_sample(meter, LATEST)
+            and not _may_be_zero(meter, sample, register)
+        ):
             is_failed |= last_wh > _find_recent_rise_wh(meter[locate_history(register) :], sample[TIME_MS])
     return is_failed
+
+
+def _may_be_zero(meter: Int64Array, sample: Int64Array, register: int) -> bool:
+    """Whether only a record has shown another value, and the register's market has been read or is unused."""
+    is_first = has_recorded_base(meter) and meter[LATEST + TIME_MS] == meter[BASE + TIME_MS]
+    return bool(is_first and (sample[REGISTERS_WH + (register ^ 1)] or not get_rating_w(meter, register)))
 
 
 def is_still_low(history: Int64Array) -> bool:

@@ -138,7 +138,7 @@ def remove_meter(
 
 
 def record_opening(old: OpenDays, installation: int, registers_wh: Sequence[int]) -> OpenDays:
-    """No final run has billed `installation`, and its record has stated no registers."""
+    """No final run has had a reading of `installation`."""
     anchors = old.history.meters.anchors
     opening_wh, anchors_wh = old.installations.opening_registers_wh.copy(), anchors.registers_wh.copy()
     opening_wh[installation].flat = anchors_wh[installation].flat = registers_wh

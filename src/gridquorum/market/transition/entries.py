@@ -18,7 +18,11 @@ from gridquorum.market.settlement.settlement import record_tariff
 from gridquorum.market.settlement.utility_invoices import apply_invoice
 from gridquorum.market.solve.revisions import take_in_request
 from gridquorum.market.state import State
-from gridquorum.market.transition.installations import apply_service, record_readings
+from gridquorum.market.transition.installations import (
+    apply_service,
+    record_readings,
+    replace_refuted_openings,
+)
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
@@ -79,7 +83,9 @@ def apply_block_readings(
     cases = flag_forgeries(
         topology, state.credit.cases, admitted.unknown_readings, block.time_ms, block.height
     )
+    old_table = state.metering.table
     state = replace(state, metering=metering, credit=replace(state.credit, cases=cases))
+    state = replace_refuted_openings(state, old_table)
     state = reduce(record_readings, admitted.accepted, state)
     balancing = count_spans(state.balancing_input, admitted.spans, block.time_ms)
     # Each suspension has its own evidence and ruling. The service records between them bound their number.

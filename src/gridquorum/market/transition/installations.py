@@ -12,6 +12,7 @@ from gridquorum.market.metering.meter_table import (
     LAST_TIME_MS,
     MAX_AGES_MS,
     METERING_START_MS,
+    get_openings_wh,
 )
 from gridquorum.market.metering.metering import AcceptedReadings
 from gridquorum.market.metering.pages import REGISTERS_WH, TIME_MS
@@ -85,6 +86,19 @@ def apply_service(
         return _replace_days(state, days)
     state = _add_installation(_replace_days(state, days), meter, start_ms, get_opening_registers_wh(service))
     return state if end_ms == NEVER_MS else remove_departing_meter(state, meter)
+
+
+def replace_refuted_openings(state: State, old_table: Int64Array) -> State:
+    """Give the installations the opening registers that readings have changed since `old_table`."""
+    days, openings_wh = state.settlement.days, get_openings_wh(state.metering.table)
+    for meter in np.flatnonzero((openings_wh != get_openings_wh(old_table)).any(1)).tolist():
+        installation = int(_list_installations(state, meter)[-1])
+        # A record from after a site's last interval has started no installation.
+        if np.array_equal(
+            days.installations.opening_registers_wh[installation].ravel(), get_openings_wh(old_table)[meter]
+        ):
+            days = open_days.record_opening(days, installation, openings_wh[meter].tolist())
+    return state if days is state.settlement.days else _replace_days(state, days)
 
 
 def record_readings(state: State, accepted: AcceptedReadings) -> State:
