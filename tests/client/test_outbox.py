@@ -47,7 +47,9 @@ class MeterOutbox:
     def finalize(self, entries):
         tree = build_entry_tree((Batch(0, 0, tuple(entry.data for entry in entries)),))
         header = SimpleNamespace(
-            entries_root=tree.root, context=SimpleNamespace(height=1), outcome=SimpleNamespace(rejections=())
+            entries_root=tree.root,
+            context=SimpleNamespace(height=1),
+            outcome=SimpleNamespace(rejections_by_index={}),
         )
         receipts = [Receipt(entry.digest, tree.get_path(index)) for index, entry in enumerate(entries)]
         self.outbox.handle_receipts(receipts, header)

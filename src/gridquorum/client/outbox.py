@@ -71,7 +71,7 @@ def verify_receipt(receipt: Receipt, header: Header, entry: Entry) -> SubmitResu
     if not receipt.path.proves(receipt.entry_digest, header.entries_root):
         raise VerificationError(f"a receipt is not under the entries of height {header.context.height}")
     height, index = header.context.height, receipt.path.index
-    rejection = next((item for item in header.outcome.rejections if item.entry_index == index), None)
+    rejection = header.outcome.rejections_by_index.get(index)
     if rejection is None:
         return SubmitResult(height, index, None)
     next_sequence = rejection.next_sequence if (rejection.next_sequence or 0) <= MAX_NEXT_SEQUENCE else None

@@ -6,6 +6,7 @@ from functools import reduce
 from operator import attrgetter
 
 from gridquorum.protocol.bills import BillsReference, DriftAccount
+from gridquorum.protocol.caching import cached_property
 from gridquorum.protocol.changes import Handover, RosterReference
 from gridquorum.protocol.encoding import (
     Counter,
@@ -254,7 +255,7 @@ class CappedPrice(Record, frozen=True):
     cells: IndexSet
 
 
-class Outcome(Record, frozen=True):
+class Outcome(Record, frozen=True, dict=True):
     # Of the open solve, or else of the schedule in force.
     prices: Vector64
     open_solve: OpenSolve | None
@@ -311,6 +312,11 @@ class Outcome(Record, frozen=True):
             for index in list_indexes(indexes)
         ]
         return tuple(sorted((*self.listed_rejections, *packed), key=attrgetter("entry_index")))
+
+    @cached_property
+    def rejections_by_index(self) -> dict[int, Rejection]:
+        """A client with many receipts in one block unpacks its rejections once."""
+        return {item.entry_index: item for item in reversed(self.rejections)}
 
 
 class SiteLimits(Record, frozen=True):
