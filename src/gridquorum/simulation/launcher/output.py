@@ -1,10 +1,11 @@
 """The files of a run's output directory."""
 
+import asyncio
 import fcntl
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from itertools import chain
+from itertools import chain, islice
 from pathlib import Path
 from typing import Final
 from zoneinfo import ZoneInfo
@@ -42,6 +43,7 @@ TABLE_KINDS: Final = (SCHEDULES, PRICES)
 STATES: Final = "states"
 KEYS: Final = "keys"
 AUDITOR_KEY_FILE_NAME: Final = "auditor.key"
+CSV_CHUNK_ROW_COUNT: Final = 1024
 MAX_ID_LENGTH_IN_FILE_NAME: Final = 48
 VALIDATORS: Final = "validators"
 _RUN_NAMES: Final = (
@@ -183,11 +185,11 @@ class Output:
             write_csv(file, iterate_bill_rows(days, self._site_ids, self._unit, self.format_interval))
         return sum_bills(days, self._site_ids, self._unit)
 
-    def write_schedule(self, schedule: Schedule) -> None:
+    async def write_schedule(self, schedule: Schedule) -> None:
         summary = schedule.summary
         starts = [self.format_interval(summary.first_interval + column) for column in range(HORIZON)]
         for kind, rows in create_schedule_tables(schedule, self._site_ids, starts, self._unit).items():
-            self._write_csv(kind, summary.solve, rows)
+            await self._write_csv(kind, summary.solve, rows)
 
     def write_states(
         self,
@@ -225,6 +227,9 @@ class Output:
             "sites": {self._site_ids[site]: corrections[site] for site in sorted(corrections)},
         }
 
-    def _write_csv(self, kind: str, solve: int, rows: Iterator[Sequence[str]]) -> None:
+    async def _write_csv(self, kind: str, solve: int, rows: Iterator[Sequence[str]]) -> None:
+        """A city's file takes over 10 s, in which the meters must go on."""
         with get_solve_path(self._directory, kind, solve).open("w", encoding="utf-8", newline="") as file:
-            write_csv(file, rows)
+            while chunk := list(islice(rows, CSV_CHUNK_ROW_COUNT)):
+                write_csv(file, chunk)
+                await asyncio.sleep(0)

@@ -79,10 +79,10 @@ class Pacer:
             self.injector.handle_time()
             if self.recorder.is_solve_open or self.meters.has_backlog:
                 self._busy_height = self.recorder.height
-            if self.recorder.is_solve_open or self.meters.unsaved_count:
+            if not self._is_idle():
                 if self.recorder.height <= self._busy_height + MAX_UNDRAINED_BLOCK_COUNT:
                     self.meters.advance(self.clock.get_time_ms())
-            elif self._is_idle() and (due_time_ms := await self._find_due_time_ms()) is not None:
+            elif (due_time_ms := await self._find_due_time_ms()) is not None:
                 if self.clock.get_time_ms() >= self.end_time_ms:
                     return None
                 await self._skip(min(due_time_ms, self.clock.get_time_ms() + self.options.max_step_ms))

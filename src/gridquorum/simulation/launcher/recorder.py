@@ -218,7 +218,7 @@ class Recorder:
         report.is_certified = schedule.summary.is_certified
         if not is_sampled(report.solve, self.options.sample_spacing):
             return schedule
-        self.output.write_schedule(schedule)
+        await self.output.write_schedule(schedule)
         results = await self.fleet.ask_site_hosts(control.GetDeviceStates(report.solve), control.DeviceStates)
         states = {site: item for result in results.values() for site, item in result.by_site.items()}
         corrections = {site: item for result in results.values() for site, item in result.corrections.items()}
