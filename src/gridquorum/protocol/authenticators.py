@@ -27,8 +27,11 @@ Authenticator = Annotated[bytes, Meta(max_length=TAG_SIZE * MAX_VALIDATOR_COUNT)
 
 def derive_mac_key(own_key: SigningKey, remote_key: PublicKey, district: Digest) -> bytes:
     """Both ends derive the same key. Raises VerificationError if `remote_key` is not a valid public key."""
-    public_keys = sorted((own_key.public_key, remote_key))
-    return hash_record(b"mac key", (district, public_keys, own_key.derive_shared_secret(remote_key)))
+    return hash_mac_key(own_key.derive_shared_secret(remote_key), (own_key.public_key, remote_key), district)
+
+
+def hash_mac_key(shared_secret: bytes, public_keys: tuple[PublicKey, PublicKey], district: Digest) -> bytes:
+    return hash_record(b"mac key", (district, sorted(public_keys), shared_secret))
 
 
 class MacKey:

@@ -44,10 +44,16 @@ def is_first_of_span(disk: Disk, height: int, archive_block_count: int) -> bool:
 
 
 def write_snapshot(
-    disk: Disk, fingerprint: Digest, height: int, parts: Sequence[bytes | memoryview], directory: str = ""
+    disk: Disk,
+    fingerprint: Digest,
+    height: int,
+    parts: Sequence[bytes | memoryview],
+    directory: str = "",
+    uses_all_cores: bool = False,
 ) -> None:
     """The state is the concatenation of `parts`."""
-    compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL).compressobj(sum(map(len, parts)))
+    context = zstandard.ZstdCompressor(COMPRESSION_LEVEL, threads=-1 if uses_all_cores else 0)
+    compressor = context.compressobj(sum(map(len, parts)))
     payload = b"".join([*map(compressor.compress, parts), compressor.flush()])
     replace_file(disk, _get_name(height, directory), wrap_payload(payload, fingerprint))
 

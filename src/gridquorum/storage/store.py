@@ -232,7 +232,7 @@ class Store:
         height = blocks[0].block.header.context.height
         _check_heights(blocks, max(height, self.height + 1))
         # The state first: the log cannot be replayed across the gap, while an early snapshot is ignored.
-        snapshots.write_snapshot(self._disk, self._fingerprint, height, [state_bytes])
+        snapshots.write_snapshot(self._disk, self._fingerprint, height, [state_bytes], uses_all_cores=True)
         for finalized in blocks:
             self._append_commit(finalized)
         self.sync()

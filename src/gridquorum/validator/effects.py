@@ -46,8 +46,9 @@ class Effects:
     peer_messages: list[tuple[int | None, tuple[PeerMessage, ...]]] = field(default_factory=list)
     client_messages: list[tuple[Client, ServerMessage]] = field(default_factory=list)
     jobs: list[Job] = field(default_factory=list)
-    # Freeing a state takes a millisecond, which can wait until the messages have left.
-    garbage: list[object] = field(default_factory=list)
+    # Freeing a state takes a millisecond, which can wait until the messages have left. Only the latest one
+    # waits, since a laggard commits many blocks at once, and a city's state has hundreds of megabytes.
+    garbage: object = None
 
     def advance_batches(self, leader: int) -> None:
         """Halve the leader's wait for the uplink, so that its proposal travels beside a batch's last copies.
@@ -85,7 +86,7 @@ class Outbox:
         self._get_effects().jobs.append(Job(kind, run, finish))
 
     def free_later(self, value: object) -> None:
-        self._get_effects().garbage.append(value)
+        self._get_effects().garbage = value
 
     def take_effects(self) -> Effects | None:
         effects, self._effects = self._effects, None

@@ -13,19 +13,18 @@ A dishonest site and relay can therefore make a bid pass at some validators only
 
 from collections import defaultdict
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 
 from gridquorum.kernels import Input, Output, Sum, call_function, get_address, kernel
-from gridquorum.protocol.authenticators import MAC_KEY_SIZE, TAG_SIZE, derive_mac_key
+from gridquorum.protocol.authenticators import MAC_KEY_SIZE, TAG_SIZE, hash_mac_key
 from gridquorum.protocol.blocks import Batch
+from gridquorum.protocol.bulk_exchange import derive_shared_secrets
 from gridquorum.protocol.encoding import DIGEST_SIZE, Digest
 from gridquorum.protocol.entries import SIGNATURE_OFFSET
 from gridquorum.protocol.entry_scanner import BID, KIND, SITE, START, VIEW, ByteArray, EntryData
 from gridquorum.protocol.entry_table import EntryRows
-from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.native_functions import get_sodium_address
@@ -61,7 +60,10 @@ class BatchAuthenticator:
 
     def set_sites(self, sites: Sequence[SiteCard]) -> None:
         known_rows = {row[:_KEY_SIZE]: row for row in map(bytes, self._site_keys)}
-        rows = [known_rows.get(site.bidding_key) or self._create_key_row(site.bidding_key) for site in sites]
+        new_keys = [site.bidding_key for site in sites if site.bidding_key not in known_rows]
+        for key, secret in zip(new_keys, derive_shared_secrets(self._key, new_keys), strict=True):
+            known_rows[key] = self._create_key_row(key, secret)
+        rows = [known_rows[site.bidding_key] for site in sites]
         self._site_keys = np.frombuffer(b"".join(rows), np.uint8).reshape(-1, _KEY_ROW_SIZE)
 
     def check_tags(self, batch: Batch, tags: bytes) -> TagCheck:
@@ -109,11 +111,11 @@ class BatchAuthenticator:
         indexes = np.delete(np.arange(len(batch.table)), untagged_indexes)
         return bool(self._signatures.check_signatures(batch.table, indexes).all())
 
-    def _create_key_row(self, public_key: bytes) -> bytes:
-        # Such a site cannot sign either, and must not keep the validator from starting.
-        with suppress(VerificationError):
-            return public_key + derive_mac_key(self._key, public_key, self._district) + b"\1"
-        return public_key.ljust(_KEY_ROW_SIZE, b"\0")
+    def _create_key_row(self, public_key: bytes, secret: bytes | None) -> bytes:
+        # A site with an invalid key cannot sign either, and must not keep the validator from starting.
+        if secret is None:
+            return public_key.ljust(_KEY_ROW_SIZE, b"\0")
+        return public_key + hash_mac_key(secret, (self._key.public_key, public_key), self._district) + b"\1"
 
 
 def _group_bidders(rows: Int64Array) -> dict[RequestId, set[int]]:

@@ -13,10 +13,12 @@ from msgspec import Meta
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from gridquorum.kernels import Input, Output, kernel
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, Batch, Block, Context
 from gridquorum.protocol.encoding import Counter, Index, Record
 from gridquorum.protocol.entries import MAX_ENTRY_SIZE, SIGNATURE_OFFSET
 from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.units import Int64Array
 from gridquorum.validator.messages import MAX_SYNC_BLOCK_COUNT, HistoryResponse, SyncResponse
 
 # A smaller response is sent as it is.
@@ -125,17 +127,51 @@ def _unpack_body(body: _PackedBody, entries: list[bytes]) -> tuple[Batch, ...]:
 
 def _remove_zeros(data: _Bytes) -> tuple[bytes, _Bytes]:
     """Return the nonzero bytes, and their bit mask."""
-    is_nonzero = data != 0
-    return data[is_nonzero].tobytes(), np.packbits(is_nonzero)
+    values, count = np.empty_like(data), np.zeros(1, np.int64)
+    _gather_nonzero_bytes(0, 1, data, values, count)
+    return values[: count.item()].tobytes(), np.packbits(data)
 
 
 def _insert_zeros(values: bytes, mask: _Bytes, size: int) -> _Bytes:
-    is_nonzero = np.unpackbits(mask).view(np.bool_)[:size]
-    if len(is_nonzero) != size or np.count_nonzero(is_nonzero) != len(values):
+    data = np.unpackbits(mask)[:size]
+    if len(data) != size or np.count_nonzero(data) != len(values):
         raise DecodeError(f"a packed block's mask does not select {len(values)} of {size} bytes")
-    data = np.zeros(size, np.uint8)
-    data[is_nonzero] = np.frombuffer(values, np.uint8)
+    _scatter_bytes(0, 1, _join_bytes([values, bytes(1)]), data, np.zeros(1, np.int64))
     return data
+
+
+# Neither loop branches on the data. A boolean index of NumPy does, and takes five times as long.
+@kernel
+def _gather_nonzero_bytes(
+    start: int,
+    stop: int,
+    data: Annotated[_Bytes, Input(np.uint8, "byte")],
+    values: Annotated[_Bytes, Output(np.uint8, "byte")],
+    value_count: Annotated[Int64Array, Output(np.int64, "row")],
+) -> None:
+    """The range has one row."""
+    count = 0
+    for index in range(len(data)):
+        values[count] = data[index]
+        count += data[index] != 0
+    value_count[0] = count
+
+
+@kernel
+def _scatter_bytes(
+    start: int,
+    stop: int,
+    values: Annotated[_Bytes, Input(np.uint8, "value")],
+    bits: Annotated[_Bytes, Output(np.uint8, "byte")],
+    value_count: Annotated[Int64Array, Output(np.int64, "row")],
+) -> None:
+    """Replace each 1 of `bits` by the next of `values`, which must have one element more than that needs."""
+    count = 0
+    for index in range(len(bits)):
+        is_set = bits[index] != 0
+        bits[index] = is_set * values[count]
+        count += is_set
+    value_count[0] = count
 
 
 def _list_entries(block: Block) -> list[bytes]:
