@@ -47,7 +47,7 @@ def create_entry(payload, role, index):
     return parse_entry(create_key(role, index) + bytes(64) + encode(payload))
 
 
-def create_large_genesis(sizes_w, **parameters):
+def create_large_genesis(sizes_w, create_key=create_key, **parameters):
     def create_meter(index):
         return MeterCard(f"m{index}", create_key("meter", index), (1 << 34, 1 << 34))
 
@@ -66,6 +66,9 @@ def create_large_genesis(sizes_w, **parameters):
 class TimedDistrict:
     """Each site has a quadratic cost, and follows its row. Site 0, the grid, is as large as the others."""
 
+    create_entry = staticmethod(create_entry)
+    reading_minutes = 1
+
     def __init__(self, site_count, profiled_kind, **parameters):
         self.random = np.random.default_rng(site_count)
         sizes_w = (20_000 * self.random.lognormal(0, 1.3, site_count)).astype(np.int64)
@@ -74,11 +77,14 @@ class TimedDistrict:
         self.phases = self.random.uniform(0, 2, (site_count, 1, 1))
         self.slopes = self.random.lognormal(-1, 1.5, (site_count, 1, 1))
         self.slopes[0] = 6
-        self.state = market.create_state(create_large_genesis(sizes_w, **parameters))
+        self.state = self.create_state(sizes_w, **parameters)
         self.height, self.time_ms = 0, FIRST_INTERVAL * INTERVAL_MS - MINUTE_MS
         self.digests = [bytes(32)] * len(self.state.roster.topology.meter_cards)
         self.registers_wh = np.zeros((len(self.digests), 4), np.int64)
         self.times_ms, self.profiled_kind, self.profile = defaultdict(list), profiled_kind, cProfile.Profile()
+
+    def create_state(self, sizes_w, **parameters):
+        return market.create_state(create_large_genesis(sizes_w, **parameters))
 
     def commit(self, entries, kind=None):
         self.height += 1
@@ -126,13 +132,15 @@ class TimedDistrict:
             for start in range(0, len(solve.bids.sites), CHUNK_SIZE):
                 sites, power_w = self.compute_answers(slice(start, start + CHUNK_SIZE))
                 for site, vector in zip(sites.tolist(), map(encode_power_vector, power_w), strict=True):
-                    entries.append(create_entry(Bid(site, solve.number, solve.round, vector), "bid", site))
+                    bid = Bid(site, solve.number, solve.round, vector)
+                    entries.append(self.create_entry(bid, "bid", site))
             self.commit(entries)
 
     def declare_fallbacks(self):
         vector = encode_power_vector(np.zeros(VECTOR_SHAPE, np.int64))
         sites = range(len(self.sizes_w))
-        self.commit([create_entry(Fallback(site, 0, 0, vector), "bid", site) for site in sites], "fallbacks")
+        entries = [self.create_entry(Fallback(site, 0, 0, vector), "bid", site) for site in sites]
+        self.commit(entries, "fallbacks")
 
     def send_readings(self, time_ms):
         settlement, topology = self.state.settlement, self.state.roster.topology
@@ -144,9 +152,11 @@ class TimedDistrict:
                 topology.site_count + topology.tree.site_nodes[1:, 0] - 1,
                 position.power_w[1:],
             )
-            self.registers_wh += np.stack((power_w, -power_w), -1).reshape(-1, 4).clip(0) // 60
+            flows_w = np.stack((power_w, -power_w), -1).reshape(-1, 4).clip(0)
+            self.registers_wh += flows_w * self.reading_minutes // 60
+        sequence = time_ms // (self.reading_minutes * MINUTE_MS)
         entries = [
-            create_entry(Reading(time_ms // MINUTE_MS, time_ms, registers_wh, digest), "meter", meter)
+            self.create_entry(Reading(sequence, time_ms, registers_wh, digest), "meter", meter)
             for meter, (registers_wh, digest) in enumerate(
                 zip(self.registers_wh.tolist(), self.digests, strict=True)
             )
