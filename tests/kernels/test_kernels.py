@@ -94,6 +94,20 @@ def test_call_does_not_wait_for_threads_that_are_busy(monkeypatch):
         kernels.set_thread_count(1)
 
 
+@pytest.mark.parametrize("thread_count", [1, 2, 5])
+@pytest.mark.parametrize(("start", "stop"), [(0, 0), (0, 2), (7, 8), (3, 161), (1, 2999), (0, 3000)])
+def test_threads_run_each_row_of_the_range_once(start, stop, thread_count, monkeypatch, request):
+    monkeypatch.setattr(calls, "MIN_ROW_COUNT_PER_THREAD", 1)
+    kernels.set_thread_count(thread_count)
+    request.addfinalizer(lambda: kernels.set_thread_count(1))
+    rows, sums = (
+        np.random.default_rng(0).integers(1 << 40, size=(3000, *VECTOR_SHAPE)),
+        np.zeros((1, *VECTOR_SHAPE), np.int64),
+    )
+    zones._sum_rows(start, stop, np.zeros((3000, 2), np.int64), np.ones(3000, bool), rows, 0, sums)
+    assert (sums[0] == rows[start:stop].sum(0)).all()
+
+
 @pytest.fixture
 def compiled_names(monkeypatch):
     compiled_names = []
@@ -170,11 +184,11 @@ def test_agent_and_meter_import_no_compiler():
     assert not modules & {"numba", "llvmlite"}
 
 
-@pytest.mark.parametrize(("entry_count", "expected_ranges"), [(249, []), (250, [[(0, 125), (125, 250)]])])
-def test_costly_rows_are_split_among_threads_sooner(entry_count, expected_ranges, monkeypatch, request):
-    ranges = []
-    monkeypatch.setattr(calls, "_run_ranges", lambda *arguments: ranges.append(arguments[2]))
+@pytest.mark.parametrize(("entry_count", "expected_counts"), [(263, []), (264, [2])])
+def test_costly_rows_are_split_among_threads_sooner(entry_count, expected_counts, monkeypatch, request):
+    thread_counts = []
+    monkeypatch.setattr(calls, "_share_range", lambda *arguments: thread_counts.append(arguments[1]))
     kernels.set_thread_count(4)
     request.addfinalizer(lambda: kernels.set_thread_count(1))
     verify_item_list([bytes(100)] * entry_count, b"", NO_LANES)
-    assert ranges == expected_ranges
+    assert thread_counts == expected_counts

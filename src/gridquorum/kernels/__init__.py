@@ -9,7 +9,7 @@
 
 A kernel takes a range, integers, and arrays whose annotations have an `Input`, `Output`, `Sum` or `Indexes`.
 It may call plain functions, but cannot allocate, raise or return. Its indexing is unchecked, so its entry
-point checks the arrays against the annotations. A long range is split among threads.
+point checks the arrays against the annotations. Threads share a long range, in many parts.
 
 Numba compiles all kernels in a child process, and the result is cached. Other processes need only llvmlite,
 which saves each of them 1.4 s and 70 MB (journal/kernels.md).

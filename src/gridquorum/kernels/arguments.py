@@ -11,6 +11,8 @@ from numpy.typing import DTypeLike, NDArray
 
 # The axis to which a kernel's `start` and `stop` refer.
 RANGE_AXIS: Final = "row"
+# An entry point only checks its arguments, or also runs their range. See guards.py for any other mode.
+CHECK_MODE, RUN_MODE = range(2)
 
 
 class Input:
@@ -64,22 +66,22 @@ class Signature:
     def __init__(self, function: Callable[..., None]) -> None:
         self.declarations = list_declarations(function)
         self.arrays = [(index, item) for index, item in enumerate(self.declarations) if item]
-        # They follow a word that says whether to run the kernel after the checks.
+        # They follow the mode.
         addresses = [id(np.ndarray), *(id(item.dtype) for _, item in self.arrays)]
         self.prefix_count = 1 + len(addresses)
         self._function = function
-        self._prefixes = [struct.pack(f"{self.prefix_count}q", is_run, *addresses) for is_run in (0, 1)]
-        self._pack = struct.Struct(f"{2 + len(self.declarations)}q").pack
+        self._addresses = struct.pack(f"{len(addresses)}q", *addresses)
+        self._pack = struct.Struct(f"q{len(self._addresses)}s{2 + len(self.declarations)}q").pack
         self._converters: list[Callable[[Any], int]] = [
             id if item else operator.index for item in self.declarations
         ]
 
-    def pack_words(self, is_run: bool, start: int, stop: int, arguments: Sequence[Any]) -> bytes:
+    def pack_words(self, mode: int, start: int, stop: int, arguments: Sequence[Any]) -> bytes:
         """The result refers to `arguments`, which must outlive it."""
         if len(arguments) != len(self._converters):
             raise ValueError(f"a kernel got {len(arguments)} arguments, not {len(self._converters)}")
-        return self._prefixes[is_run] + self._pack(
-            start, stop, *map(operator.call, self._converters, arguments)
+        return self._pack(
+            mode, self._addresses, start, stop, *map(operator.call, self._converters, arguments)
         )
 
     def convert_arguments(self, arguments: Sequence[Any]) -> list[Any]:

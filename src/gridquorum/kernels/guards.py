@@ -2,6 +2,9 @@
 
 It takes int64 words: the prefix of `arguments.Signature`, the range, and each integer or the address of each
 array's object. It returns 0, or else the position of the first argument that is wrong, counted from 1.
+
+The first word is a mode of `arguments.py`, or else the address of a cursor and a step that threads share.
+Each then takes the next rows from the cursor until the range is used up, so a slow thread does less of it.
 """
 
 from typing import Any, Final
@@ -9,7 +12,7 @@ from typing import Any, Final
 from llvmlite import ir
 from numba.core import cgutils
 
-from gridquorum.kernels.arguments import RANGE_AXIS, Indexes, Output, Signature
+from gridquorum.kernels.arguments import CHECK_MODE, RANGE_AXIS, RUN_MODE, Indexes, Output, Signature
 
 WORD: Final = ir.IntType(64)
 _INT: Final = ir.IntType(32)
@@ -34,9 +37,7 @@ def create_entry_point(signature: Signature, symbol: str, body_symbol: str) -> s
     module = ir.Module()
     function = ir.Function(module, ir.FunctionType(WORD, [WORD]), symbol)
     builder, words = ir.IRBuilder(function.append_basic_block()), function.args[0]
-    is_run, array_type, *dtypes = (
-        load_word(builder, words, index) for index in range(signature.prefix_count)
-    )
+    mode, array_type, *dtypes = (load_word(builder, words, index) for index in range(signature.prefix_count))
     words = builder.add(words, WORD(8 * signature.prefix_count))
     start, stop, *arguments = (load_word(builder, words, i) for i in range(2 + len(signature.declarations)))
     lengths: dict[str | int, Any] = {}
@@ -70,8 +71,33 @@ def create_entry_point(signature: Signature, symbol: str, body_symbol: str) -> s
             data = load_field(builder, arguments[index], DATA)
             with cgutils.for_range(builder, count) as loop:
                 require(index + 3, load_word(builder, data, loop.index), "<", get_length(item.target_axis))
-    with builder.if_then(builder.icmp_unsigned("!=", is_run, WORD(0))):
-        body = ir.Function(module, ir.FunctionType(ir.VoidType(), [WORD.as_pointer()]), body_symbol)
-        builder.call(body, [builder.inttoptr(words, WORD.as_pointer())])
+    body = ir.Function(module, ir.FunctionType(ir.VoidType(), [WORD.as_pointer()]), body_symbol)
+    with builder.if_then(builder.icmp_unsigned("!=", mode, WORD(CHECK_MODE))):
+        _run_body(builder, body, mode, start, stop, arguments)
     builder.ret(WORD(0))
     return str(module)
+
+
+def _run_body(builder: Any, body: Any, mode: Any, start: Any, stop: Any, arguments: list[Any]) -> None:
+    """With RUN_MODE the cursor is private, and its first step covers the range."""
+    own_cursor, words = (cgutils.alloca_once(builder, WORD, size) for size in (2, 2 + len(arguments)))
+
+    def store_words(pointer: Any, *values: Any) -> None:
+        for index, value in enumerate(values):
+            builder.store(value, builder.gep(pointer, [WORD(index)]))
+
+    store_words(own_cursor, start, builder.sub(stop, start))
+    is_private = builder.icmp_unsigned("==", mode, WORD(RUN_MODE))
+    cursor = builder.select(is_private, own_cursor, builder.inttoptr(mode, WORD.as_pointer()))
+    step = builder.load(builder.gep(cursor, [WORD(1)]))
+    claim, run, end = (builder.append_basic_block() for _ in range(3))
+    builder.branch(claim)
+    builder.position_at_end(claim)
+    first = builder.atomic_rmw("add", cursor, step, "monotonic")
+    builder.cbranch(builder.icmp_signed("<", first, stop), run, end)
+    builder.position_at_end(run)
+    last = builder.add(first, step)
+    store_words(words, first, builder.select(builder.icmp_signed("<", last, stop), last, stop), *arguments)
+    builder.call(body, [words])
+    builder.branch(claim)
+    builder.position_at_end(end)

@@ -25,8 +25,8 @@ NO_LANES: Final = LaneFunction(0)
 LANE_COUNT: Final = 8
 # A call takes the same time for any number of used lanes, which is more than libsodium needs for one.
 MIN_USED_LANE_COUNT: Final = 2
-# In lanes, the range of a thread then takes at least 1.5 ms.
-_ROW_COST: Final = 8
+# In lanes, a thread's share then takes at least 1.5 ms. One batch, which is a worker's job, is not shared.
+_ROW_COST: Final = 19
 _MAX_PREFIX_SIZE: Final = 64
 _MESSAGE_SIZE: Final = _MAX_PREFIX_SIZE + MAX_ENTRY_SIZE
 _POINT_SIZE: Final = 32
