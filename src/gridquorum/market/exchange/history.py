@@ -1,18 +1,18 @@
 """Each site's last accepted answers, against which validators check the convexity of its next one."""
 
-from typing import Annotated
+from typing import Annotated, Final
 
 import numpy as np
 from msgspec import Struct
 
-from gridquorum.kernels import Indexes, Input, kernel
-from gridquorum.market.core.arrays import Mask, NewRowValues, RowValues
+from gridquorum.kernels import Input, Output, kernel
+from gridquorum.market.core.arrays import Mask, RowValues
 from gridquorum.market.exchange.convexity import HISTORY_LENGTH, MAX_TERM, Answers, find_non_convex
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 _AnswerRows = Annotated[Int64Array, Input(np.int64, "answer", *VECTOR_SHAPE)]
 _EarlierRows = Annotated[Int64Array, Input(np.int64, "earlier", *VECTOR_SHAPE)]
-_Locations = Annotated[Int64Array, Input(np.int64, "row", HISTORY_LENGTH)]
+_PAIR_BITS: Final = 32
 
 
 class AnswerHistory(Struct, frozen=True):
@@ -32,18 +32,22 @@ class AnswerHistory(Struct, frozen=True):
         self, sites: Int64Array, rows: Int64Array, answers: Answers, width_w: Int64Array
     ) -> Mask:
         """Check the `rows` of `answers`, which are those of `sites`. Vectors differ by at most `width_w`."""
-        is_violation, suspects = np.zeros(len(sites), np.bool_), np.empty(len(sites), np.int64)
-        max_gradients = MAX_TERM // (width_w + 4) - answers.max_gradient[rows]
-        keys = self.keys.take(sites, 0)
-        arguments = keys, self.rows.take(sites, 0), rows, max_gradients, answers.power_w, answers.gradient
-        for key in np.bincount(keys.ravel()).nonzero()[0].tolist():
-            if (earlier := self.layers.get(key)) is None:
+        is_violation, keys = np.zeros(len(sites), np.bool_), self.keys.take(sites, 0).ravel()
+        # The pairs of an answer and an earlier one, sorted by the earlier one's layer.
+        pairs = np.sort(keys << _PAIR_BITS | np.arange(len(keys))) & (1 << _PAIR_BITS) - 1
+        bids, earlier_rows = pairs // HISTORY_LENGTH, self.rows.take(sites, 0).ravel()[pairs]
+        max_gradients, is_suspect = MAX_TERM // (width_w + 4), np.empty(len(pairs), np.bool_)
+        arguments = bids, earlier_rows, rows, max_gradients, answers.power_w, answers.gradient
+        ends = np.bincount(keys, minlength=max(self.layers, default=0) + 1).cumsum().tolist()
+        for key, earlier in self.layers.items():
+            if (start := ends[key - 1]) == (stop := ends[key]):
                 continue
             earlier_arrays = earlier.power_w, earlier.gradient, earlier.max_gradient
-            _find_suspects(0, len(sites), key, *arguments, *earlier_arrays, suspects)
-            if len(indexes := (suspects >= 0).nonzero()[0]):
-                pairs = answers.select(rows[indexes]), earlier.select(suspects[indexes])
-                is_violation[indexes] |= find_non_convex(*pairs)
+            _find_suspects(start, stop, *arguments, answers.max_gradient, *earlier_arrays, is_suspect)
+            if len(indexes := is_suspect[start:stop].nonzero()[0]):
+                suspects = bids[indexes := indexes + start]
+                pair = answers.select(rows[suspects]), earlier.select(earlier_rows[indexes])
+                is_violation[suspects] |= find_non_convex(*pair)
         return is_violation
 
     def append(self, sites: Int64Array, answers: Answers, is_accepted: Mask) -> "AnswerHistory":
@@ -68,34 +72,32 @@ class AnswerHistory(Struct, frozen=True):
 def _find_suspects(
     start: int,
     stop: int,
-    key: int,
-    keys: _Locations,
-    earlier_rows: _Locations,
-    rows: Annotated[Int64Array, Indexes("row", "answer")],
-    max_gradients: RowValues,
+    bids: RowValues,
+    earlier_rows: RowValues,
+    rows: Annotated[Int64Array, Input(np.int64, "bid")],
+    max_gradients: Annotated[Int64Array, Input(np.int64, "bid")],
     power_w: _AnswerRows,
     gradient: _AnswerRows,
+    max_gradient: Annotated[Int64Array, Input(np.int64, "answer")],
     earlier_power_w: _EarlierRows,
     earlier_gradient: _EarlierRows,
     earlier_max_gradient: Annotated[Int64Array, Input(np.int64, "earlier")],
-    suspects: NewRowValues,
+    is_suspect: Annotated[Mask, Output(np.bool_, "row")],
 ) -> None:
-    """Write the row in layer `key` of each earlier answer that needs the exact check, or else -1.
+    """Write whether each pair needs the exact check, which also raises the error for an index out of range.
 
     The product is a lower bound of that check's sum, without the allowance for the rounding of gradients.
-    With an earlier gradient above `max_gradients`, it may overflow.
+    If the two answers' gradients together exceed `max_gradients`, it may overflow.
     """
-    for bid in range(start, stop):
-        row, earlier_row, product = rows[bid], -1, 0
-        for age in range(HISTORY_LENGTH):
-            earlier_row = earlier_rows[bid, age] if keys[bid, age] == key else earlier_row
-        suspects[bid] = -1
-        if not 0 <= earlier_row < len(earlier_max_gradient):
+    for pair in range(start, stop):
+        bid, earlier_row, product, is_suspect[pair] = bids[pair], earlier_rows[pair], 0, True
+        row = rows[bid] if 0 <= bid < len(rows) else -1
+        if not (0 <= row < len(max_gradient) and 0 <= earlier_row < len(earlier_max_gradient)):
             continue
         for market in range(MARKET_COUNT):
             for interval in range(HORIZON):
                 index, earlier_index = (row, market, interval), (earlier_row, market, interval)
                 change = gradient[index] - earlier_gradient[earlier_index]
                 product += change * (power_w[index] - earlier_power_w[earlier_index]) + 4 * abs(change)
-        if product < 0 or earlier_max_gradient[earlier_row] > max_gradients[bid]:
-            suspects[bid] = earlier_row
+        is_large = earlier_max_gradient[earlier_row] > max_gradients[bid] - max_gradient[row]
+        is_suspect[pair] = product < 0 or is_large
