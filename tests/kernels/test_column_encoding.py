@@ -1,10 +1,18 @@
 """Records that are encoded from columns have the bytes that `encode` gives them."""
 
 import numpy as np
+import pytest
 
-from gridquorum.protocol.column_encoding import Encoded, Numbers, PowerVectors, hash_leaves, join_columns
+from gridquorum.protocol.column_encoding import (
+    Encoded,
+    Numbers,
+    PowerVectors,
+    hash_leaves,
+    hash_level,
+    join_columns,
+)
 from gridquorum.protocol.encoding import decode, encode, encode_power_vector
-from gridquorum.protocol.merkle import hash_leaf
+from gridquorum.protocol.merkle import hash_groups, hash_leaf
 from gridquorum.protocol.outcome import Request
 from gridquorum.protocol.units import MAX_POWER_W, VECTOR_SHAPE
 from tests.market.district import District
@@ -43,3 +51,9 @@ def test_request_has_every_field_in_its_place():
         assert request.reference_w == encode_power_vector(solve.exchange.requests.reference_w[site])
         allowed_w = [[item.max_supply_w, item.max_draw_w] for item in request.limits.allowed]
         assert allowed_w == solve.bids.limits.allowed_w[site].tolist()
+
+
+@pytest.mark.parametrize("digest_count", [1, 255, 256, 257, 2049])
+def test_level_of_a_tree_has_the_digests_that_a_reader_computes(digest_count):
+    level = np.random.default_rng(digest_count).bytes(32 * digest_count)
+    assert hash_level(level) == hash_groups(level)

@@ -8,6 +8,7 @@ from msgspec import Meta, Raw
 
 from gridquorum.protocol.caching import cached_property
 from gridquorum.protocol.changes import Recovery, Upgrade
+from gridquorum.protocol.column_encoding import hash_level
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record, decode, encode, hash_record
 from gridquorum.protocol.entries import Entry, EntryBytes, parse_entry
 from gridquorum.protocol.entry_scanner import KIND
@@ -206,4 +207,4 @@ def hash_batches(batches: tuple[Batch, ...]) -> Digest:
 
 
 def build_entry_tree(batches: tuple[Batch, ...]) -> MerkleTree:
-    return MerkleTree([batch.table.digests for batch in batches])
+    return MerkleTree([batch.table.digests for batch in batches], hash_level)

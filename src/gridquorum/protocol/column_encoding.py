@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Annotated, Any, Final
 
 import numpy as np
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from gridquorum.kernels import Input, Output, Sum, call_function, get_address, kernel
 from gridquorum.protocol.encoding import DIGEST_SIZE, MAX_POWER_VECTOR_SIZE, VECTOR32_SIZE, encode
+from gridquorum.protocol.merkle import GROUP_PREFIX, GROUP_SIZE, LEAF_PREFIX, hash_groups
 from gridquorum.protocol.native_functions import SHA256_CONTEXT_SIZE, get_sha256_addresses
 from gridquorum.protocol.units import Int64Array
 
@@ -19,6 +21,8 @@ _FIXARRAY, _BIN8, _BIN16, _UINT8 = 0x90, 0xC4, 0xC5, 0xCC
 _MAX_NUMBER_SIZE: Final = 9
 _MAX_VECTOR_SIZE: Final = 3 + MAX_POWER_VECTOR_SIZE
 _VALUE_COUNT: Final = VECTOR32_SIZE // 4
+# Fewer take less time than a kernel's call.
+_MIN_KERNEL_GROUP_COUNT: Final = 32
 
 # Each row is written at its offset, which then advances.
 _Offsets = Annotated[Int64Array, Output(np.int64, "row")]
@@ -119,17 +123,25 @@ def join_columns(*columns: Encoded | Numbers | PowerVectors) -> Encoded:
 
 def hash_leaves(leaves: Encoded) -> bytes:
     """Return the concatenated results of `hash_leaf`."""
-    digests, context = (
-        np.empty((len(leaves), DIGEST_SIZE), np.uint8),
-        np.zeros(SHA256_CONTEXT_SIZE + 1, np.uint8),
-    )
-    _hash_leaves(
-        0, len(leaves), leaves.data, leaves.starts, leaves.ends, context, digests, *get_sha256_addresses()
-    )
+    return _hash_items(LEAF_PREFIX, leaves)
+
+
+def hash_level(level: bytes) -> bytes:
+    """A LevelHasher for large trees."""
+    if len(level) < _MIN_KERNEL_GROUP_COUNT * GROUP_SIZE:
+        return hash_groups(level)
+    starts = np.arange(0, len(level), GROUP_SIZE)
+    return _hash_items(GROUP_PREFIX, Encoded(np.frombuffer(level, np.uint8), starts, starts + GROUP_SIZE))
+
+
+def _hash_items(prefix: bytes, items: Encoded) -> bytes:
+    digests, context = np.empty((len(items), DIGEST_SIZE), np.uint8), np.empty(SHA256_CONTEXT_SIZE, np.uint8)
+    arrays = np.frombuffer(prefix, np.uint8), items.data, items.starts, items.ends, context, digests
+    _hash_slices(0, len(items), *arrays, *get_sha256_addresses())
     return digests.tobytes()
 
 
-@kernel
+@partial(kernel, row_cost=1 / 8)
 def _write_slices(
     start: int,
     stop: int,
@@ -145,7 +157,7 @@ def _write_slices(
         offsets[row] += _copy_bytes(data[starts[row] : ends[row]], buffer[offsets[row] :])
 
 
-@kernel
+@partial(kernel, row_cost=1 / 16)
 def _write_numbers(
     start: int, stop: int, prefix: _Prefix, values: _RowValues, offsets: _Offsets, buffer: _Buffer
 ) -> None:
@@ -186,15 +198,16 @@ def _write_vectors(
         offsets[row] += 3 + size
 
 
-@kernel
-def _hash_leaves(
+@partial(kernel, row_cost=2)
+def _hash_slices(
     start: int,
     stop: int,
+    prefix: _Prefix,
     data: Annotated[ByteArray, Input(np.uint8, "byte")],
     starts: _RowValues,
     ends: _RowValues,
-    # Each range gets its own, followed by the zero that precedes a leaf.
-    context: Annotated[ByteArray, Sum(np.uint8, SHA256_CONTEXT_SIZE + 1)],
+    # Each thread gets its own.
+    context: Annotated[ByteArray, Sum(np.uint8, SHA256_CONTEXT_SIZE)],
     digests: Annotated[ByteArray, Output(np.uint8, "row", DIGEST_SIZE)],
     init_hash: int,
     update_hash: int,
@@ -203,7 +216,7 @@ def _hash_leaves(
     for row in range(start, stop):
         leaf, address = data[starts[row] : ends[row]], get_address(context)
         call_function(init_hash, address)
-        call_function(update_hash, address, address + SHA256_CONTEXT_SIZE, 1)
+        call_function(update_hash, address, get_address(prefix), len(prefix))
         call_function(update_hash, address, get_address(leaf), len(leaf))
         call_function(finish_hash, get_address(digests[row]), address)
 

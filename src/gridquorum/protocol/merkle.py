@@ -10,17 +10,20 @@ from gridquorum.protocol.encoding import DIGEST_SIZE, ZERO_DIGEST, Digest, Index
 from gridquorum.protocol.errors import VerificationError
 
 LeafT = TypeVar("LeafT")
+# Returns what `hash_groups` does. A reader has no kernels.
+LevelHasher = Callable[[bytes], bytes]
 
 # A wide tree needs a seventh of the inner hashes of a binary one, for proofs under 1 KB at 400 leaves.
 FANOUT: Final = 8
 MAX_DEPTH: Final = 8
-_GROUP_SIZE: Final = FANOUT * DIGEST_SIZE
+GROUP_SIZE: Final = FANOUT * DIGEST_SIZE
 # Whoever keeps the digest of each subtree with this many leaves can prove a leaf from its subtree alone.
 SUBTREE_LEAF_COUNT: Final = FANOUT**2
 SALT_SIZE: Final = 16
 # The first leaf of a schedule or of an interval's bills.
 SUMMARY_INDEX: Final = 0
-_LEAF_CONTEXT: Final = sha256(b"\x00")
+LEAF_PREFIX, GROUP_PREFIX = b"\x00", b"\x01"
+_LEAF_CONTEXT: Final = sha256(LEAF_PREFIX)
 
 # Empty while the leaf's site has signed nothing.
 Salt = Annotated[bytes, Meta(max_length=SALT_SIZE)]
@@ -74,19 +77,19 @@ def derive_salt(secret: bytes) -> bytes:
 
 
 def _hash_group(group: bytes) -> Digest:
-    return sha256(b"\x01" + group).digest()
+    return sha256(GROUP_PREFIX + group).digest()
 
 
-def _hash_level(level: bytes) -> bytes:
-    offsets = range(0, len(level), _GROUP_SIZE)
-    return b"".join([_hash_group(level[offset : offset + _GROUP_SIZE]) for offset in offsets])
+def hash_groups(level: bytes) -> bytes:
+    offsets = range(0, len(level), GROUP_SIZE)
+    return b"".join([_hash_group(level[offset : offset + GROUP_SIZE]) for offset in offsets])
 
 
 def hash_subtrees(leaves: Sequence[bytes]) -> bytes:
     """Return the digests of the tree's subtrees; none if it has only one."""
     if len(leaves) <= SUBTREE_LEAF_COUNT:
         return b""
-    return _hash_level(_hash_level(b"".join(map(hash_leaf, leaves))))
+    return hash_groups(hash_groups(b"".join(map(hash_leaf, leaves))))
 
 
 def prove_leaf(
@@ -94,19 +97,19 @@ def prove_leaf(
 ) -> Inclusion:
     subtree, offset = divmod(index, SUBTREE_LEAF_COUNT)
     leaves = read_leaves(slice(index - offset, index - offset + SUBTREE_LEAF_COUNT))
-    digests, start = b"".join(map(hash_leaf, leaves)), offset // FANOUT * _GROUP_SIZE
+    digests, start = b"".join(map(hash_leaf, leaves)), offset // FANOUT * GROUP_SIZE
     upper_groups = MerkleTree([subtree_digests]).get_path(subtree).groups
-    groups = (digests[start : start + _GROUP_SIZE], _hash_level(digests), *upper_groups)
+    groups = (digests[start : start + GROUP_SIZE], hash_groups(digests), *upper_groups)
     return Inclusion(leaves[offset], Path(index, groups))
 
 
 class MerkleTree:
-    def __init__(self, leaf_digests: Iterable[Digest]) -> None:
+    def __init__(self, leaf_digests: Iterable[Digest], hash_level: LevelHasher = hash_groups) -> None:
         level = b"".join(leaf_digests)
         self._levels: list[bytes] = []
         while len(level) > DIGEST_SIZE:
             self._levels.append(level)
-            level = _hash_level(level)
+            level = hash_level(level)
         self.root: Digest = level or ZERO_DIGEST
 
     def get_path(self, index: int) -> Path:
@@ -114,17 +117,19 @@ class MerkleTree:
         node_index = index
         for level in self._levels:
             node_index //= FANOUT
-            groups.append(level[node_index * _GROUP_SIZE : (node_index + 1) * _GROUP_SIZE])
+            groups.append(level[node_index * GROUP_SIZE : (node_index + 1) * GROUP_SIZE])
         return Path(index, tuple(groups))
 
 
 class Document:
     """A sequence of leaves with its tree: a round's requests, a schedule, an interval's bills."""
 
-    def __init__(self, leaves: Iterable[bytes], digests: bytes | None = None) -> None:
+    def __init__(
+        self, leaves: Iterable[bytes], digests: bytes | None = None, hash_level: LevelHasher = hash_groups
+    ) -> None:
         """`digests` has the concatenated results of `hash_leaf`, if those are known."""
         self.leaves: Sequence[bytes] = leaves if isinstance(leaves, Sequence) and digests else tuple(leaves)
-        self._tree = MerkleTree([digests] if digests else map(hash_leaf, self.leaves))
+        self._tree = MerkleTree([digests] if digests else map(hash_leaf, self.leaves), hash_level)
         self.root = self._tree.root
 
     def get_inclusion(self, index: int) -> Inclusion:

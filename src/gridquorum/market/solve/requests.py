@@ -9,7 +9,14 @@ from gridquorum.market.core.schedule import Correction
 from gridquorum.market.credit.ranges import DRAW, SUPPLY, BidRanges
 from gridquorum.market.exchange.update import Exchange
 from gridquorum.market.solve.site_tracker import SiteTracker
-from gridquorum.protocol.column_encoding import Encoded, Numbers, PowerVectors, hash_leaves, join_columns
+from gridquorum.protocol.column_encoding import (
+    Encoded,
+    Numbers,
+    PowerVectors,
+    hash_leaves,
+    hash_level,
+    join_columns,
+)
 from gridquorum.protocol.encoding import encode_vector64
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import Request, SiteCorrection
@@ -82,4 +89,4 @@ def build_request_document(
         Numbers(tracker.terms_rounds[sites]),
         terms.stages.select(sites),
     )
-    return Document(leaves, hash_leaves(leaves))
+    return Document(leaves, hash_leaves(leaves), hash_level)

@@ -18,7 +18,14 @@ from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.market.topology.limit_flows import apply_net_sum
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.column_encoding import Encoded, Numbers, PowerVectors, hash_leaves, join_columns
+from gridquorum.protocol.column_encoding import (
+    Encoded,
+    Numbers,
+    PowerVectors,
+    hash_leaves,
+    hash_level,
+    join_columns,
+)
 from gridquorum.protocol.encoding import decode_vector64, encode, encode_power_vector, encode_vector64
 from gridquorum.protocol.index_sets import pack_indexes
 from gridquorum.protocol.merkle import Document, hash_leaf
@@ -60,7 +67,7 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         Encoded.from_values(((), *cells)).select(cut_indexes),
         _encode_rest_powers(plan, topology.grid_sites),
     )
-    document = Document((leaf := encode(summary), *rows), hash_leaf(leaf) + hash_leaves(rows))
+    document = Document((leaf := encode(summary), *rows), hash_leaf(leaf) + hash_leaves(rows), hash_level)
     corrected_interval = None if plan.correction is None else plan.correction.interval
     reference = ScheduleReference(
         plan.solve, height, document.root, None, corrected_interval, plan.is_certified

@@ -13,7 +13,7 @@ from gridquorum.market.settlement.final_bills_log import FinalBillsLog
 from gridquorum.market.settlement.final_run import FinalOutput
 from gridquorum.market.state import State
 from gridquorum.protocol.bills import Bill, BillsReference, BillsSummary
-from gridquorum.protocol.column_encoding import Encoded, hash_leaves
+from gridquorum.protocol.column_encoding import Encoded, hash_leaves, hash_level
 from gridquorum.protocol.encoding import Digest, Record, encode
 from gridquorum.protocol.final_bills import BillsPart, FinalBill, FinalDay, FinalDayReference
 from gridquorum.protocol.merkle import Document, derive_salt
@@ -61,5 +61,5 @@ def publish_final_step(
 
 def _add_document(findings: Findings, kind: DocumentKind, *records: Record) -> Digest:
     leaves = tuple(map(encode, records))
-    findings.documents[kind] = Document(leaves, hash_leaves(Encoded.from_bytes(leaves)))
+    findings.documents[kind] = Document(leaves, hash_leaves(Encoded.from_bytes(leaves)), hash_level)
     return findings.documents[kind].root
