@@ -5,13 +5,14 @@ import random
 import struct
 from contextlib import suppress
 
+import numpy as np
 import pytest
 import zstandard
 from hypothesis import given
 from hypothesis import strategies as st
 
 from gridquorum.network.compression import MAX_CONTENT_SIZE, Compressor
-from gridquorum.network.deltas import MAX_SEGMENT_COUNT, DeltaCompressor, Segment
+from gridquorum.network.deltas import MAX_SEGMENT_COUNT, DeltaCompressor, DeltaDecompressor, Segment
 from gridquorum.network.framing import FILLER, FrameDecoder, FrameEncoder
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import encode
@@ -145,3 +146,14 @@ def test_damaged_chunk_raises_only_decode_error(data, is_delta):
     encoded[data.draw(st.integers(0, 30) | st.integers(0, len(encoded) - 1))] = data.draw(st.integers(0, 255))
     with suppress(DecodeError):
         decode_frame(FrameDecoder(), encoded)
+
+
+@pytest.mark.parametrize("size", [2048, 2045])
+def test_delta_restores_every_pattern_of_changed_bytes_in_a_group(size):
+    compressor, decompressor = DeltaCompressor(lambda data: [Segment(b"site", data)]), DeltaDecompressor()
+    random, is_changed = np.random.default_rng(0), np.unpackbits(np.arange(256, dtype=np.uint8))[:size]
+    content = random.integers(256, size=size, dtype=np.uint8)
+    for number in range(3):
+        chunk = compressor.compress(content.tobytes(), number or None)
+        assert decompressor.decompress(chunk.data, b"") == content.tobytes()
+        content ^= is_changed * random.integers(1, 256, size, np.uint8)

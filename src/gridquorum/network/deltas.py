@@ -40,6 +40,26 @@ class Segment(NamedTuple):
     data: bytes
 
 
+def _plan_moves(group_mask: int) -> list[int]:
+    """Return how a word of consecutive bytes is spread to the set bits of `group_mask`, without a branch.
+
+    The first three masks have the bytes that take the one 4, 2 and 1 below them. The fourth has the bytes
+    that are set. Their number follows.
+    """
+    targets, masks = [bit for bit in range(_GROUP_SIZE) if group_mask >> bit & 1], [0, 0, 0, 0]
+    for source, target in enumerate(targets):
+        for step, distance in enumerate((4, 2, 1)):
+            if (target - source) & distance:
+                masks[step] |= 0xFF << 8 * (target - (target - source) % distance)
+        masks[3] |= 0xFF << 8 * target
+    return [*masks, len(targets)]
+
+
+_GROUP_MOVES: Final = np.array([_plan_moves(group_mask) for group_mask in range(256)], np.uint64).view(
+    np.int64
+)
+
+
 def _count_pages(size: int) -> int:
     return -(-size // PAGE_SIZE)
 
@@ -208,6 +228,32 @@ def _read_byte(chunk: _Bytes, offset: int) -> int:
     return np.int64(chunk[offset]) if offset < len(chunk) else 0  # type: ignore[return-value]
 
 
+def _read_word(data: _Bytes, offset: int) -> int:
+    word, part = 0, data[offset:]
+    for byte in range(_GROUP_SIZE):
+        word |= np.int64(part[byte]) << 8 * byte  # type: ignore[assignment]
+    return word
+
+
+def _apply_group(chunk: _Bytes, offset: int, segment: _Bytes, first: int) -> int:
+    """Return the offset after the group's mask and bytes."""
+    if offset + 1 + _GROUP_SIZE > len(chunk) or first + _GROUP_SIZE > len(segment):
+        group_mask, offset = _read_byte(chunk, offset), offset + 1
+        for bit in range(_GROUP_SIZE):
+            is_set = group_mask >> bit & 1
+            if first + bit < len(segment):
+                segment[first + bit] ^= is_set * _read_byte(chunk, offset)
+            offset += is_set
+        return offset
+    moves, word, group = _GROUP_MOVES[chunk[offset]], _read_word(chunk, offset + 1), segment[first:]
+    for step in range(3):
+        word ^= (word ^ word << (32 >> step)) & moves[step]
+    word = word & moves[3] ^ _read_word(segment, first)
+    for byte in range(_GROUP_SIZE):
+        group[byte] = word >> 8 * byte & 0xFF
+    return offset + 1 + moves[4]  # type: ignore[no-any-return]
+
+
 def _apply_tree(chunk: _Bytes, offset: int, segment: _Bytes, start: int) -> int:
     """Return the offset after the tree. A change beyond `segment` is ignored."""
     tree_mask, offset = _read_byte(chunk, offset), offset + 1
@@ -216,13 +262,9 @@ def _apply_tree(chunk: _Bytes, offset: int, segment: _Bytes, start: int) -> int:
             block_mask, offset = _read_byte(chunk, offset), offset + 1
             for group in range(8):
                 if block_mask >> group & 1:
-                    group_mask, offset = _read_byte(chunk, offset), offset + 1
-                    first = start + _BLOCK_SIZE * block + _GROUP_SIZE * group
-                    for bit in range(_GROUP_SIZE):
-                        is_set = group_mask >> bit & 1
-                        if first + bit < len(segment):
-                            segment[first + bit] ^= is_set * _read_byte(chunk, offset)
-                        offset += is_set
+                    offset = _apply_group(
+                        chunk, offset, segment, start + _BLOCK_SIZE * block + _GROUP_SIZE * group
+                    )
     return offset
 
 
