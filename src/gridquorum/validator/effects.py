@@ -26,6 +26,8 @@ class JobKind(Enum):
     SYNC = auto()
     EXECUTION = auto()
     SIGNATURES = auto()
+    # Any number of these can be pending.
+    PRECHECK = auto()
 
 
 class Job(NamedTuple):

@@ -139,7 +139,9 @@ class Node:
         self._vote_queue = VoteQueue(simplex, lanes)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._speculator = Speculator(simplex, chain, executor, dissemination)
-        self._prechecker = Prechecker(signatures, limits, self.stage_times, clock, outbox)
+        self._prechecker = Prechecker(
+            signatures, limits, executor, self.stage_times, clock, outbox, worker_count > 0
+        )
         self._peer_service = PeerService(simplex, chain, store, dissemination, self.voter, limits, outbox)
         self.catch_up = CatchUp(
             nonce, simplex, chain, store, peers, witnesses, pacemaker, limits, outbox, self._commit
@@ -201,6 +203,9 @@ class Node:
                     self._vote_queue.receive(self._tags.take_tags(message))
             case messages.BatchMessage():
                 self._intake.receive_batch(peer, message)
+                # The next step follows the input of all sockets, which can be a third of a full round.
+                if self.offloader:
+                    self._start_precheck(StepKind.IDLE)
             case Certificate() if self.loss_recovery.parent:
                 self.simplex.add_notarization(message)
             case Certificate():
@@ -471,10 +476,13 @@ class Node:
         return False
 
     def _start_precheck(self, kind: StepKind) -> None:
+        """Without workers a job would delay a vote, or the commit of the block that has opened the round."""
         collection = self.dissemination.collection
-        if not (collection and self._prechecker.is_job_due(collection, kind is StepKind.FULL)):
-            return
-        if not (self.executor.is_busy or self.vote_log.is_syncing or self.voter.has_proposal):
+        if self.offloader:
+            collection = self.dissemination.early_collection or collection
+        while collection and self._prechecker.is_job_due(collection, kind is StepKind.FULL):
+            if not self.offloader and (self.vote_log.is_syncing or self.voter.has_proposal):
+                return
             self._prechecker.start_job(collection)
 
     def _log_output(self, timer: Timer) -> None:

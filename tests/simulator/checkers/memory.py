@@ -58,7 +58,6 @@ def _create_limits(host):
         "Limits._buckets": 3 * size + 2,
         "CheckQueue._waiting[]": node.limits.max_pool_bytes_per_relay // MIN_ENTRY_BYTES,
         "Collection._selected_digests": MAX_BLOCK_BATCH_COUNT,
-        "SignatureCache": 2 * len(node.roster.sites) + MAX_BLOCK_BATCH_COUNT * MAX_BATCH_ENTRY_COUNT,
         "Relay._window": node.limits.max_pool_batches_per_relay,
         "KeyQuotas": 2 * key_count,
         "ReadingOrder": key_count,

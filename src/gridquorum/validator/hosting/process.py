@@ -100,7 +100,7 @@ class ValidatorProcess:
         worker_count = choose_worker_count(len((members or genesis).sites), committee, index)
         load_kernels(data_directory)
         set_thread_count(1 + worker_count)
-        self.workers = Workers() if worker_count else None
+        self.workers = Workers(worker_count) if worker_count else None
         lanes = choose_lane_function()
         self.node = node = Node(
             genesis, index, signing_key, store, clock, nonce, earlier, worker_count, lanes

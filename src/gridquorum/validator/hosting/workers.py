@@ -8,7 +8,7 @@ from typing import Final
 
 from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.votes import Committee
-from gridquorum.validator.effects import Job
+from gridquorum.validator.effects import Job, JobKind
 
 # Below this, no job takes long enough to pay for the switches between threads.
 MIN_SITE_COUNT_FOR_WORKERS: Final = 2000
@@ -28,15 +28,18 @@ def choose_worker_count(site_count: int, committee: Committee, index: int) -> in
 
 
 class Workers:
-    def __init__(self) -> None:
+    def __init__(self, worker_count: int) -> None:
         sys.setswitchinterval(SWITCH_INTERVAL_S)
         self._threads = ThreadPoolExecutor(MAX_JOB_COUNT, "job")
+        self._precheck_threads = ThreadPoolExecutor(worker_count, "precheck")
 
     def start_job(self, job: Job, finish: Callable[[Job, object], None]) -> None:
         """`finish` is called on the event loop, whose exception handler gets an error of `job`."""
-        future = asyncio.get_running_loop().run_in_executor(self._threads, job.run)
+        threads = self._precheck_threads if job.kind is JobKind.PRECHECK else self._threads
+        future = asyncio.get_running_loop().run_in_executor(threads, job.run)
         future.add_done_callback(lambda _: finish(job, future.result()))
 
     def close(self) -> None:
         """Wait for the running jobs, since a sync uses the disk."""
+        self._precheck_threads.shutdown()
         self._threads.shutdown()

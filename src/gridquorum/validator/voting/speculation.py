@@ -24,6 +24,8 @@ MAX_TIME_ERROR_MS: Final = 100
 # only predicts, so faulty relays or leaders can waste an execution in a quarter of the rounds at most.
 MISS_COST: Final = 3
 MAX_CREDIT: Final = 2 * MISS_COST
+# The rounds of a larger district differ by over MAX_TIME_ERROR_MS, and a miss costs many message delays.
+MAX_PREDICTING_SITE_COUNT: Final = 5000
 
 
 class TimeAnnouncer:
@@ -73,6 +75,8 @@ class Speculator:
     def execute_prediction(self, time_ms: int) -> None:
         collection, latest, tip = self._dissemination.collection, self._latest_proposal, self._chain.tip
         if collection is None or collection.missing_sites or self._prediction or latest is None:
+            return
+        if len(tip.state.roster.sites) > MAX_PREDICTING_SITE_COUNT:
             return
         parent, view = tip.context, self._simplex.view
         # After a slow block the announced time has passed, and the leader chooses another.
