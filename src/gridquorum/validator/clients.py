@@ -173,6 +173,18 @@ class ClientService:
                 factor = 1 if schedule.binding_interval is not None else UNBOUND_SCHEDULE_DELAY_FACTOR
                 self._standby_deadline_ms = now_ms + factor * standby_delay_ms
 
+    def serve_late_relays_sites(
+        self, executed: ExecutedBlock, finalization: Certificate, relays: Sequence[int]
+    ) -> None:
+        """Call after `announce`, with its last block; see late_relays.py."""
+        asked_sites, proof = market.get_asked_sites(executed.state), Proof((executed.header,), finalization)
+        schedule = executed.header.outcome.schedule if _has_schedule_news(executed) else None
+        for client, session in self._sessions.list_first_standbys(relays):
+            site = session.subscription.site if session.subscription else None
+            is_served = session.rank == 0 or session.header is executed.header
+            if not is_served and (site in asked_sites or session.lacks_schedule(schedule)):
+                self._push(client, executed, proof, ())
+
     def announce_early(
         self, executed: ExecutedBlock, notarization: Certificate, down_validators: Set[int], now_ms: float
     ) -> None:

@@ -39,6 +39,7 @@ from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.executor import Executor
 from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.intake import Intake
+from gridquorum.validator.late_relays import LateRelays
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
@@ -129,6 +130,7 @@ class Node:
         )
         self._tags = tags = VoteTags(index, chain, authenticator.compute_tags, outbox)
         self.clients = ClientService(chain, store, self.relay, tags, outbox)
+        self._late_relays = LateRelays(index, committee.size)
         self._intake = Intake(
             chain, self.relay, dissemination, self.clients, self.offloader, self.stage_times, clock
         )
@@ -199,6 +201,7 @@ class Node:
             case Vote():
                 if message.signer == peer:
                     self.peers.record_vote(peer, message.statement)
+                    self._late_relays.record_vote(peer, message.statement)
                     self._proposal_repair.record_vote(peer, message.statement)
                     self._vote_queue.receive(self._tags.take_tags(message))
             case messages.BatchMessage():
@@ -408,6 +411,9 @@ class Node:
             self.clients.announce(
                 blocks, finalization, self._find_absent_relays(), now_ms, self.pacemaker.peak_allowance_ms
             )
+            if self.offloader:
+                late_relays = self._late_relays.list_late_relays(finalization.statement.view)
+                self.clients.serve_late_relays_sites(blocks[-1], finalization, late_relays)
             self.pacemaker.promptness.precheck_ms = self.stage_times.precheck_ms
             work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
             self.leader_monitor.record_blocks(

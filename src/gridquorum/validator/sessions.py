@@ -5,8 +5,15 @@ from collections.abc import Iterable
 
 from gridquorum.protocol.client_messages import Subscribe
 from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT
 from gridquorum.validator.effects import Client
 from gridquorum.validator.updates import Session
+
+
+def _find_sole_preferred(subscription: Subscribe) -> int | None:
+    """A client chooses the number, so only a possible validator's gets an index."""
+    preferred = subscription.preferred_validators
+    return preferred[0] if len(preferred) == 1 and preferred[0] < MAX_VALIDATOR_COUNT else None
 
 
 class SessionTable(dict[Client, Session]):
@@ -20,6 +27,8 @@ class SessionTable(dict[Client, Session]):
         self._relayed: dict[Client, Session] = {}
         self._by_site: dict[int, dict[Client, Session]] = {}
         self._awaiting: dict[Client, Session] = {}
+        # By relay, the sessions of its sites whose first standby this validator is.
+        self._first_standbys: dict[int, dict[Client, Session]] = {}
         # Those that only get receipts for now.
         self.suspended: set[Client] = set()
 
@@ -45,12 +54,20 @@ class SessionTable(dict[Client, Session]):
         if session.subscription and (site := session.subscription.site) is not None:
             del self._by_site[site][client]
             self._count_relay_session(site, -(session.rank == 0))
+            if (relay := _find_sole_preferred(session.subscription)) is not None:
+                del self._first_standbys[relay][client]
         session.subscription, session.rank = subscription, rank
         if subscription and rank == 0 and client not in self.suspended:
             self._relayed[client] = session
         if subscription and (site := subscription.site) is not None:
             self._by_site.setdefault(site, {})[client] = session
             self._count_relay_session(site, rank == 0)
+            if (relay := _find_sole_preferred(subscription)) is not None:
+                self._first_standbys.setdefault(relay, {})[client] = session
+
+    def list_first_standbys(self, relays: Iterable[int]) -> list[tuple[Client, Session]]:
+        """Return the sessions of sites that prefer only one of `relays` to this validator."""
+        return [item for relay in relays for item in self._first_standbys.get(relay, {}).items()]
 
     def select_receivers(self, unserved_sites: Iterable[int]) -> dict[Client, Session]:
         """Return the sessions of rank 0, those of `unserved_sites`, and those that await a receipt."""
