@@ -1,6 +1,7 @@
 """A block's body gets its position in the log at once, and is written later, on any thread."""
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.protocol.blocks import Batch, list_encoding_parts
 from gridquorum.protocol.encoding import encode
@@ -45,3 +46,25 @@ def test_body_of_many_pieces_is_read_back_whenever_its_job_runs(monkeypatch, is_
     assert store.read_block(1) == finalized
     write_body()
     assert open_store(disk).read_block(1) == finalized
+
+
+@pytest.mark.parametrize("action", ["job", "read_block", "read_documents", "sync", "next_block", "none"])
+def test_large_documents_are_written_before_they_are_needed(monkeypatch, action):
+    monkeypatch.setattr(frames, "_PIECE_BYTES", 5)
+    disk, store = create_store()
+    run_rounds(store, 3)
+    store.commit(finalized := replace(make_finalized(4), documents=((b"summary", b"row"),)))
+    if action == "job":
+        store.write_documents()
+    elif action == "read_block":
+        assert store.read_block(4) == finalized
+    elif action == "read_documents":
+        assert store.read_documents(4) == finalized.documents
+    elif action == "sync":
+        store.start_sync()()
+    elif action == "next_block":
+        store.commit(make_finalized(5))
+    # The process is killed. An unwritten commit is lost like an unsynced one, and leaves no gap.
+    reopened = open_store(disk)
+    assert (reopened.voting_floor, reopened.get_gap()) == (0, None)
+    assert reopened.read_block(4) == (None if action == "none" else finalized)

@@ -82,7 +82,7 @@ def encode_frame(segment: Segment, kind: FrameKind, synced_position: int, payloa
 
 
 def split_frame(
-    segment: Segment, kind: FrameKind, synced_position: int, parts: Sequence[bytes]
+    segment: Segment, kind: FrameKind, synced_position: int, parts: Sequence[bytes | memoryview]
 ) -> Iterator[tuple[int, bytes]]:
     """Yield the frame whose payload is `parts` in pieces, each with its offset. The checksum comes last."""
     fields = _FIELDS.pack(kind, sum(map(len, parts)), synced_position)
@@ -95,6 +95,12 @@ def split_frame(
             yield offset, piece
             offset, first, size = offset + size, end, 0
     yield 0, _PREFIX.pack(segment.salt, checksum) + fields
+
+
+def split_payload(payload: bytes) -> list[memoryview]:
+    """Return parts for `split_frame`, each of which fills a piece."""
+    view = memoryview(payload)
+    return [view[start : start + _PIECE_BYTES] for start in range(0, len(payload), _PIECE_BYTES)]
 
 
 def scan_frames(segment: Segment, data: bytes) -> Iterator[Frame]:

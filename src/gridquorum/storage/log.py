@@ -56,13 +56,14 @@ class Log:
         self._sync_lock = threading.Lock()
         self._is_dirty = False
         self._reserved: _ReservedFrame | None = None
+        self._reserved_position = 0
         self._start_segment()
 
     def append(self, kind: FrameKind, payload: bytes) -> Location:
         self._prepare_append()
         return self._write_frame(kind, payload)
 
-    def reserve(self, kind: FrameKind, parts: Sequence[bytes]) -> Location:
+    def reserve(self, kind: FrameKind, parts: Sequence[bytes | memoryview]) -> Location:
         """Append a frame that `write_reserved` writes. Until then it reads as the start of a torn tail."""
         self.write_reserved()
         self._prepare_append()
@@ -72,12 +73,13 @@ class Log:
         )
         pieces = split_frame(segment, kind, self.synced_position, parts)
         self._reserved = _ReservedFrame(self._disk, segment.name, self.position - segment.start, pieces)
+        self._reserved_position = self.position
         self.position += location.size
         return location
 
-    def write_reserved(self) -> None:
-        """Safe on any thread."""
-        if self._reserved:
+    def write_reserved(self, position: int | None = None) -> None:
+        """Safe on any thread. With `position`, a frame that is reserved elsewhere is not awaited."""
+        if self._reserved and position in (None, self._reserved_position):
             self._reserved.write()
 
     def sync(self) -> None:

@@ -30,7 +30,7 @@ from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.envelope import TEMPORARY_SUFFIX
 from gridquorum.storage.errors import DamageError, StorageError
 from gridquorum.storage.fail_stop_disk import FailStopDisk
-from gridquorum.storage.frames import FrameKind, Location, list_segments
+from gridquorum.storage.frames import FrameKind, Location, list_segments, split_payload
 from gridquorum.storage.height_set import HeightSet
 from gridquorum.storage.log import Log
 from gridquorum.storage.log_records import BlockRecord, CommitRecord
@@ -152,7 +152,12 @@ class Store:
         _check_heights([finalized], self.height + 1)
         self._append_commit(finalized)
 
+    def write_documents(self) -> None:
+        """Safe on any thread. `commit` leaves large documents to this, to a read or to the next sync."""
+        self._log.write_reserved()
+
     def read_block(self, height: int) -> FinalizedBlock | None:
+        self._await_documents(height)
         return self._history.read_block(height)
 
     def read_header(self, height: int) -> Header | None:
@@ -162,6 +167,7 @@ class Store:
         return self._history.read_proof(height)
 
     def read_documents(self, height: int) -> Documents | None:
+        self._await_documents(height)
         return self._history.read_documents(height)
 
     def prove_leaves(self, height: int, document: int, indexes: Collection[int]) -> Inclusions:
@@ -364,12 +370,19 @@ class Store:
         location, record = self._voting.find_block(block.header.digest) or self._append_block(block)
         documents = None
         if finalized.documents:
-            documents = self._log.append(FrameKind.DOCUMENTS, encode(finalized.documents))
+            parts = split_payload(encode(finalized.documents))
+            documents = self._log.reserve(FrameKind.DOCUMENTS, parts)
+            if len(parts) == 1:
+                self._log.write_reserved()
         commit = CommitRecord(
             context.height, context.view, location, record.batches, documents, finalized.certificate
         )
         self._history.add_commit(self._log.append(FrameKind.COMMIT, encode(commit)), commit)
         self._voting.advance_tip(context.view)
+
+    def _await_documents(self, height: int) -> None:
+        if (logged := self._history.logged.get(height)) and logged.documents:
+            self._log.write_reserved(logged.documents.position)
 
     def _compact_log(self) -> None:
         self.sync()

@@ -34,7 +34,7 @@ from gridquorum.validator.chain import Chain
 from gridquorum.validator.clients import ClientService
 from gridquorum.validator.deferral import StepDeferral, StepKind
 from gridquorum.validator.district_clock import DistrictClock
-from gridquorum.validator.effects import Client, Effects, Job, Outbox
+from gridquorum.validator.effects import Client, Effects, Job, JobKind, Outbox
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.executor import Executor
 from gridquorum.validator.heartbeat import Heartbeat
@@ -421,6 +421,9 @@ class Node:
             )
             for first, second in self._deferred_conflicts.take_unexplained_votes(self.store.voting_floor):
                 self._submit_evidence(first, second)
+        if any(executed.documents for executed in blocks):
+            # A city's rows or bills take longer to write than to send.
+            self._outbox.start_job(JobKind.WRITE, self.store.write_documents, lambda _: None)
         for executed in blocks:
             self._intake.block_count += 1
             context, batches = executed.context, executed.proposed_block.batches
