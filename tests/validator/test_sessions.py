@@ -36,3 +36,13 @@ def test_closed_session_gets_nothing_and_is_not_reopened_by_a_late_entry():
     table.close_session(7)
     table.await_receipt(7, b"second")
     assert 7 not in table and list(table.select_receivers([7])) == [0]
+
+
+def test_standbys_are_listed_by_their_latest_subscription():
+    table = SessionTable(set())
+    for site in range(5):
+        table.set_subscription(site, Subscribe(site, site == 0, tuple(range(site))), rank=site)
+    table.set_subscription(4, Subscribe(4, False, (7, 7)), rank=1)
+    table.set_suspended(2, True)
+    table.close_session(1)
+    assert [client for client, _ in table.list_standbys(2)] == [4, 2]

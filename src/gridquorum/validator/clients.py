@@ -174,15 +174,20 @@ class ClientService:
                 self._standby_deadline_ms = now_ms + factor * standby_delay_ms
 
     def serve_late_relays_sites(
-        self, executed: ExecutedBlock, finalization: Certificate, relays: Sequence[int]
+        self, executed: ExecutedBlock, finalization: Certificate, relays: Set[int]
     ) -> None:
         """Call after `announce`, with its last block; see late_relays.py."""
         asked_sites, proof = market.get_asked_sites(executed.state), Proof((executed.header,), finalization)
         schedule = executed.header.outcome.schedule if _has_schedule_news(executed) else None
-        for client, session in self._sessions.list_first_standbys(relays):
-            site = session.subscription.site if session.subscription else None
+        for client, session in self._sessions.list_standbys(FIRST_STANDBY_RANK) if relays else ():
+            if (
+                not (subscription := session.subscription)
+                or subscription.preferred_validators[0] not in relays
+            ):
+                continue
             is_served = session.rank == 0 or session.header is executed.header
-            if not is_served and (site in asked_sites or session.lacks_schedule(schedule)):
+            is_asked = subscription.site is not None and subscription.site in asked_sites
+            if not is_served and (is_asked or session.lacks_schedule(schedule)):
                 self._push(client, executed, proof, ())
 
     def announce_early(
@@ -221,12 +226,14 @@ class ClientService:
         """Return the clients for which this validator starts to act as the relay."""
         if down_validators == self._down_validators or now_ms < self._next_ranking_ms:
             return []
+        # Any other session is behind the first standby before and after, and nothing tells those ranks apart.
+        max_count = max(len(down_validators), len(self._down_validators)) + FIRST_STANDBY_RANK
         changed, self._down_validators = down_validators ^ self._down_validators, down_validators
         self._next_ranking_ms = (
             now_ms + MIN_RANKING_INTERVAL_MS + RANKING_INTERVAL_MS_PER_SESSION * len(self._sessions)
         )
         clients = []
-        for client, session in self._sessions.items():
+        for client, session in self._sessions.list_standbys(max_count):
             subscription = session.subscription
             if subscription is None or changed.isdisjoint(subscription.preferred_validators):
                 continue

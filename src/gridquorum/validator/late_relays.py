@@ -18,6 +18,6 @@ class LateRelays:
         if statement.kind != VoteKind.NULLIFY:
             self._views[peer] = max(self._views[peer], statement.view)
 
-    def list_late_relays(self, view: int) -> list[int]:
+    def find_late_relays(self, view: int) -> set[int]:
         """`view` is that of a finalized block."""
-        return [peer for peer, voted_view in self._views.items() if voted_view < view]
+        return {peer for peer, voted_view in self._views.items() if voted_view < view}

@@ -5,15 +5,12 @@ from collections.abc import Iterable
 
 from gridquorum.protocol.client_messages import Subscribe
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT
 from gridquorum.validator.effects import Client
 from gridquorum.validator.updates import Session
 
 
-def _find_sole_preferred(subscription: Subscribe) -> int | None:
-    """A client chooses the number, so only a possible validator's gets an index."""
-    preferred = subscription.preferred_validators
-    return preferred[0] if len(preferred) == 1 and preferred[0] < MAX_VALIDATOR_COUNT else None
+def _count_preferred(subscription: Subscribe) -> int:
+    return len(set(subscription.preferred_validators))
 
 
 class SessionTable(dict[Client, Session]):
@@ -27,8 +24,8 @@ class SessionTable(dict[Client, Session]):
         self._relayed: dict[Client, Session] = {}
         self._by_site: dict[int, dict[Client, Session]] = {}
         self._awaiting: dict[Client, Session] = {}
-        # By relay, the sessions of its sites whose first standby this validator is.
-        self._first_standbys: dict[int, dict[Client, Session]] = {}
+        # By the number of validators that they prefer to this one.
+        self._standbys: dict[int, dict[Client, Session]] = {}
         # Those that only get receipts for now.
         self.suspended: set[Client] = set()
 
@@ -51,23 +48,25 @@ class SessionTable(dict[Client, Session]):
     def set_subscription(self, client: Client, subscription: Subscribe | None, rank: int) -> None:
         session = self[client]
         self._relayed.pop(client, None)
+        if session.subscription is not subscription:
+            if session.subscription:
+                del self._standbys[_count_preferred(session.subscription)][client]
+            if subscription:
+                self._standbys.setdefault(_count_preferred(subscription), {})[client] = session
         if session.subscription and (site := session.subscription.site) is not None:
             del self._by_site[site][client]
             self._count_relay_session(site, -(session.rank == 0))
-            if (relay := _find_sole_preferred(session.subscription)) is not None:
-                del self._first_standbys[relay][client]
         session.subscription, session.rank = subscription, rank
         if subscription and rank == 0 and client not in self.suspended:
             self._relayed[client] = session
         if subscription and (site := subscription.site) is not None:
             self._by_site.setdefault(site, {})[client] = session
             self._count_relay_session(site, rank == 0)
-            if (relay := _find_sole_preferred(subscription)) is not None:
-                self._first_standbys.setdefault(relay, {})[client] = session
 
-    def list_first_standbys(self, relays: Iterable[int]) -> list[tuple[Client, Session]]:
-        """Return the sessions of sites that prefer only one of `relays` to this validator."""
-        return [item for relay in relays for item in self._first_standbys.get(relay, {}).items()]
+    def list_standbys(self, max_preferred_count: int) -> list[tuple[Client, Session]]:
+        """Return the sessions that prefer at least one, and at most so many, validators to this one."""
+        counts = range(1, max_preferred_count + 1)
+        return [item for count in counts for item in self._standbys.get(count, {}).items()]
 
     def select_receivers(self, unserved_sites: Iterable[int]) -> dict[Client, Session]:
         """Return the sessions of rank 0, those of `unserved_sites`, and those that await a receipt."""
