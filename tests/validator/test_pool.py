@@ -44,3 +44,15 @@ def test_full_block_starts_with_the_bids_that_the_round_awaits():
     collection = Collection(market.OpenRound(1, 1, frozenset({0})), 0)
     selected = fill_block([*backlog, bids], collection, Limits(400, 31))
     assert selected == [*backlog[: MAX_BLOCK_BATCH_COUNT - 1], bids]
+
+
+def test_block_omits_every_batch_but_those_with_only_bids_for_later_blocks():
+    pool = BatchPool(Committee(bytes(32), 0, (None,) * 4, 4096), Limits(site_count=4, validator_count=4))
+    later, unnamed = (1, 3, 8), (1, 3, 0)
+    cases = [{later: {0, 1}}, {(1, 2, 7): {0, 1}}, {later: {0}}, {later: {0}, unnamed: {1}}]
+    for sequence, bidders in enumerate(cases):
+        batch = Batch(1, sequence, (b"first", b"second"))
+        batch.__dict__["digest"] = bytes([sequence])
+        pool.add(PooledBatch(batch, 1, 100, True, bidders, 0.0))
+    pool.record_block((), view=7)
+    assert [pooled.omission_count for pooled in pool.batches.values()] == [0, 1, 1, 1]

@@ -412,7 +412,7 @@ class Node:
                 blocks, finalization, self._find_absent_relays(), now_ms, self.pacemaker.peak_allowance_ms
             )
             if self.offloader:
-                late_relays = self._late_relays.list_late_relays(finalization.statement.view)
+                late_relays = self._late_relays.find_late_relays(finalization.statement.view)
                 self.clients.serve_late_relays_sites(blocks[-1], finalization, late_relays)
             self.pacemaker.promptness.precheck_ms = self.stage_times.precheck_ms
             work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
@@ -430,7 +430,7 @@ class Node:
             # A term's first block is empty if its parent was not finalized.
             is_leaders_choice = context.view >= self.committee.get_term_start(self._term) + (not batches)
             self.dissemination.pool.remove_proposed(executed.unfiltered_batches or ())
-            self.dissemination.record_block(executed.block.batches, is_leaders_choice)
+            self.dissemination.record_block(executed.block.batches, is_leaders_choice, context.view)
             self.relay.record_block(executed.block, self.dissemination.pool.batches)
             self.proposer.record_block(context)
             self.recovery.record_block(executed.block, finalization)

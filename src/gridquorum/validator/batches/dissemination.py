@@ -223,8 +223,8 @@ class Dissemination:
         self._repeat_acknowledgements()
         self._repeat_expired_reports()
 
-    def record_block(self, batches: Sequence[Batch], is_leaders_choice: bool) -> None:
-        self.pool.record_block(batches)
+    def record_block(self, batches: Sequence[Batch], is_leaders_choice: bool, view: float = inf) -> None:
+        self.pool.record_block(batches, view)
         self._fetched_messages.clear()
         self._request_times_ms.clear()
         self._fetch_counts.clear()

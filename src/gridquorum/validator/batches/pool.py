@@ -4,6 +4,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Container, Iterable, Sequence, Set
 from dataclasses import dataclass
 from itertools import islice
+from math import inf
 from typing import Final
 
 from gridquorum.common.bounded_map import BoundedMap
@@ -35,6 +36,11 @@ class PooledBatch:
     has_valid_signatures: bool | None = None
     # The entries whose signatures have been checked, if the others are known to have passed by MAC.
     untagged_indexes: Int64Array | None = None
+
+    def has_only_later_bids(self, view: float) -> bool:
+        """Whether each entry is the bid of another site, for the request of a block after `view`."""
+        site_count = sum(len(sites) for request_id, sites in self.bidders.items() if request_id[2] > view)
+        return 0 < site_count == len(self.batch.entry_bytes)
 
 
 class Attestations:
@@ -172,7 +178,8 @@ class BatchPool:
         for digest in digests:
             self.remove(digest)
 
-    def record_block(self, batches: Iterable[Batch]) -> None:
+    def record_block(self, batches: Iterable[Batch], view: float = inf) -> None:
+        """`view` is the block's. It has not omitted the later rounds' bids that a slow validator holds."""
         digests = [batch.digest for batch in batches]
         self.acknowledgements.record_block(digests)
         self.omissions.record_block(digests)
@@ -181,4 +188,4 @@ class BatchPool:
             self._included.put(digest, None)
             self.remove(digest)
         for pooled in self.batches.values():
-            pooled.omission_count += 1
+            pooled.omission_count += not pooled.has_only_later_bids(view)
