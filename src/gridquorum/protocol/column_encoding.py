@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from gridquorum.kernels import Input, Output, Sum, call_function, get_address, kernel
 from gridquorum.protocol.encoding import DIGEST_SIZE, MAX_POWER_VECTOR_SIZE, VECTOR32_SIZE, encode
-from gridquorum.protocol.merkle import GROUP_PREFIX, GROUP_SIZE, LEAF_PREFIX, hash_groups
+from gridquorum.protocol.merkle import GROUP_PREFIX, GROUP_SIZE, LEAF_PREFIX, SUBTREE_LEAF_COUNT, hash_groups
 from gridquorum.protocol.native_functions import SHA256_CONTEXT_SIZE, get_sha256_addresses
 from gridquorum.protocol.units import Int64Array
 
@@ -132,6 +132,13 @@ def hash_level(level: bytes) -> bytes:
         return hash_groups(level)
     starts = np.arange(0, len(level), GROUP_SIZE)
     return _hash_items(GROUP_PREFIX, Encoded(np.frombuffer(level, np.uint8), starts, starts + GROUP_SIZE))
+
+
+def hash_subtrees(leaves: Sequence[bytes]) -> bytes:
+    """Return the digests of the tree's subtrees; none if it has only one."""
+    if len(leaves) <= SUBTREE_LEAF_COUNT:
+        return b""
+    return hash_level(hash_level(hash_leaves(Encoded.from_bytes(leaves))))
 
 
 def _hash_items(prefix: bytes, items: Encoded) -> bytes:

@@ -85,13 +85,6 @@ def hash_groups(level: bytes) -> bytes:
     return b"".join([_hash_group(level[offset : offset + GROUP_SIZE]) for offset in offsets])
 
 
-def hash_subtrees(leaves: Sequence[bytes]) -> bytes:
-    """Return the digests of the tree's subtrees; none if it has only one."""
-    if len(leaves) <= SUBTREE_LEAF_COUNT:
-        return b""
-    return hash_groups(hash_groups(b"".join(map(hash_leaf, leaves))))
-
-
 def prove_leaf(
     index: int, read_leaves: Callable[[slice], Sequence[bytes]], subtree_digests: bytes
 ) -> Inclusion:

@@ -14,9 +14,10 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from gridquorum.protocol.blocks import Batch, FinalizedBlock, Header
+from gridquorum.protocol.column_encoding import hash_subtrees
 from gridquorum.protocol.encoding import Counter, Index, Record, decode, encode
 from gridquorum.protocol.errors import DecodeError
-from gridquorum.protocol.merkle import Inclusion, hash_subtrees, prove_leaf
+from gridquorum.protocol.merkle import Inclusion, prove_leaf
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.columns import Bases, ColumnReader, Columns, ColumnWriter, PackedBases, UnpackedBases
