@@ -1,5 +1,6 @@
 """The worked examples of the pages on limits have the values that the market's rules give."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -68,7 +69,8 @@ def test_trading_limits():
     give_history(district, deposit_micros=144 * 10**6)
     district.open_solve()
     topology, credit = district.state.roster.topology, district.state.credit.ranges
-    ranges = compute_bid_ranges(topology, credit, [], topology.connections_w, 0 * district.upper_w, 0)
+    planned_w = np.zeros(district.upper_w.shape, np.int64)
+    ranges = compute_bid_ranges(topology, credit, [], topology.connections_w, planned_w, 0)
     rows = read_table("threat-model", "An example")
     limits_kw = [item[SITE, 0, DRAW] // 1000 for item in (ranges.metered_w, ranges.allowed_w)]
     assert [cells[-1] for cells in rows.values()] == [f"{item:g} kW" for item in limits_kw]

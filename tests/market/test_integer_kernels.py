@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from gridquorum.market.core.arrays import find_rows
+from gridquorum.market.core.arrays import SiteRows, copy_array, find_rows
 from gridquorum.market.core.dot_product import multiply_exactly
+from gridquorum.market.credit.ranges import measure_range
 from gridquorum.market.exchange.answer_layers import AnswerLayer, gather_answers
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.weights import _THRESHOLDS, OCTAVE, _compute_logarithm
@@ -55,3 +56,24 @@ def test_later_layers_replace_earlier_answers():
     gathered = gather_answers(layers, sites)
     for name in Answers.__struct_fields__:
         assert np.array_equal(getattr(gathered, name), getattr(expected, name))
+
+
+@pytest.mark.parametrize("dtype", [np.int32, np.int64])
+def test_range_of_whole_vectors_is_that_of_their_parts(dtype):
+    power_w = np.random.default_rng(0).integers(-999, 999, (5, *VECTOR_SHAPE), dtype)
+    power_w[0], power_w[1], power_w[2] = 0, np.abs(power_w[1]) + 1, -np.abs(power_w[2]) - 1
+    expected_w = np.maximum(measure_range(power_w[..., :1]), measure_range(power_w[..., 1:]))
+    assert (measure_range(power_w) == expected_w).all()
+
+
+@pytest.mark.parametrize("row_count", [3, 6001])
+def test_copy_has_the_same_values_in_its_own_memory(row_count):
+    for values in (rows := np.arange(row_count * 177).reshape(row_count, -1), rows.T, rows[::-1]):
+        copied = copy_array(values)
+        assert np.array_equal(copied, values) and not np.shares_memory(copied, values)
+
+
+def test_site_rows_are_a_dictionary_of_the_sites():
+    rows = SiteRows(np.array([1, 4, 5]), 6)
+    assert dict(rows) == {1: 0, 4: 1, 5: 2}
+    assert [rows.get(site) for site in (-1, 0, 6, 1 << 40)] == [None] * 4

@@ -1,13 +1,13 @@
 """Array types, and conversions between a site's vector and arrays of all sites."""
 
 import math
-from collections.abc import Sequence
-from typing import Annotated, Any, TypeVar
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Annotated, Any, Final, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.kernels import Indexes, Input, Output, Sum
+from gridquorum.kernels import Indexes, Input, Output, Sum, kernel
 from gridquorum.protocol.encoding import VECTOR32_SIZE, decode_power_vector
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.steps import StepBits
@@ -28,6 +28,57 @@ NewRowValues = Annotated[Int64Array, Output(np.int64, "row")]
 RowZones = Annotated[Int64Array, Indexes("row", "zone", MARKET_COUNT)]
 ZoneValues = Annotated[Int64Array, Input(np.int64, "zone", *VECTOR_SHAPE)]
 ZoneSums = Annotated[Int64Array, Sum(np.int64, "zone", *VECTOR_SHAPE)]
+
+
+# A row takes about as long as a site's vector. Threads would not share a copy below the second size.
+_COPIED_ROW_BYTES: Final = 2048
+_MIN_SHARED_COPY_BYTES: Final = 8 << 20
+
+
+class SiteRows(Mapping[int, int]):
+    """The index of each of some sites. Unlike a dictionary, it takes no time per site to create."""
+
+    def __init__(self, sites: Int64Array, site_count: int) -> None:
+        self._sites, self._rows = sites, np.full(site_count, -1)
+        self._rows[sites] = np.arange(len(sites))
+
+    def __contains__(self, site: Any) -> bool:
+        return bool(0 <= site < len(self._rows) and self._rows.item(site) >= 0)
+
+    def __getitem__(self, site: int) -> int:
+        if site not in self:
+            raise KeyError(site)
+        return int(self._rows.item(site))
+
+    def __iter__(self) -> Iterator[int]:
+        yield from self._sites.tolist()
+
+    def __len__(self) -> int:
+        return len(self._sites)
+
+
+def copy_array(values: NDArray[ScalarT]) -> NDArray[ScalarT]:
+    """Threads share the copy of a large array, and the faults of its new pages."""
+    if values.nbytes < _MIN_SHARED_COPY_BYTES:
+        return values.copy()
+    copied = np.empty(values.shape, values.dtype)
+    source, target = (array.reshape(-1).view(np.uint8) for array in (np.ascontiguousarray(values), copied))
+    row_count, size = len(source) // _COPIED_ROW_BYTES, len(source) // _COPIED_ROW_BYTES * _COPIED_ROW_BYTES
+    _copy_rows(0, row_count, *(array[:size].reshape(row_count, -1) for array in (source, target)))
+    target[size:] = source[size:]
+    return copied
+
+
+@kernel
+def _copy_rows(
+    start: int,
+    stop: int,
+    source: Annotated[NDArray[np.uint8], Input(np.uint8, "row", _COPIED_ROW_BYTES)],
+    target: Annotated[NDArray[np.uint8], Output(np.uint8, "row", _COPIED_ROW_BYTES)],
+) -> None:
+    for row in range(start, stop):
+        for index in range(_COPIED_ROW_BYTES):
+            target[row, index] = source[row, index]
 
 
 def stack_vectors(vectors: Sequence[bytes]) -> Int64Array:
@@ -62,7 +113,7 @@ def find_rows(sorted_sites: Int64Array, sites: Int64Array) -> Int64Array:
 
 
 def replace_rows(values: NDArray[ScalarT], indexes: Int64Array, rows: NDArray[ScalarT]) -> NDArray[ScalarT]:
-    replaced = values.copy()
+    replaced = copy_array(values)
     replaced[indexes] = rows
     return replaced
 

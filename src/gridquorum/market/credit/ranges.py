@@ -11,12 +11,13 @@ import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from gridquorum.kernels import Output, kernel
 from gridquorum.market.core.arithmetic import PPM
-from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.arrays import Mask, Rows
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 SUPPLY, DRAW = range(2)
 
@@ -288,7 +289,27 @@ def find_failing_ranges(credit: Credit) -> Mask:
 
 def measure_range(power_w: Int64Array) -> Int64Array:
     """Return the range of vectors whose last axis is the interval."""
-    return np.stack((-power_w.min(-1), power_w.max(-1)), -1).clip(0)
+    if power_w.shape[1:] != VECTOR_SHAPE:
+        return np.stack((-power_w.min(-1), power_w.max(-1)), -1).clip(0)
+    range_w = np.empty((len(power_w), MARKET_COUNT, 2), np.int64)
+    _measure_ranges(0, len(power_w), power_w, range_w)
+    return range_w
+
+
+@kernel
+def _measure_ranges(
+    start: int,
+    stop: int,
+    power_w: Rows,
+    range_w: Annotated[Int64Array, Output(np.int64, "row", MARKET_COUNT, 2)],
+) -> None:
+    for row in range(start, stop):
+        for market in range(MARKET_COUNT):
+            lowest_w = highest_w = 0
+            for interval in range(HORIZON):
+                lowest_w = min(lowest_w, power_w[row, market, interval])
+                highest_w = max(highest_w, power_w[row, market, interval])
+            range_w[row, market, SUPPLY], range_w[row, market, DRAW] = -lowest_w, highest_w
 
 
 def find_excesses(range_w: Int64Array, limits_w: Int64Array) -> Mask:

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.core.arrays import Mask, split_rows
+from gridquorum.market.core.arrays import Mask, copy_array, split_rows
 from gridquorum.market.core.columns import BY_METER, Axis, add_rows
 from gridquorum.market.core.scheduled_interval import ScheduledInterval
 from gridquorum.market.membership.approvals import Approvals
@@ -98,7 +98,7 @@ def apply_readings(
     height: int,
 ) -> tuple[Metering, list[Rejection], list[Flag], AcceptedReadings]:
     """Apply the `readings` among `entries`, which `meters` have signed."""
-    table = metering.table.copy()
+    table = copy_array(metering.table)
     reasons, spans, violations = judge_readings(
         table, meters, readings, time_ms, height, topology.genesis.first_interval
     )

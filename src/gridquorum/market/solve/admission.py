@@ -153,6 +153,8 @@ class BidTable(Struct, frozen=True):
         is_eligible = (self.answered_rounds > 0) | (self.is_silent & (is_clipped is not None))
         allowed_w, power_w = self.limits.allowed_w, self.answers.power_w
         is_limited = (allowed_w < self.bounds_w) & is_eligible[:, None, None]
+        if is_clipped is None and not (is_limited & (measure_range(power_w) >= allowed_w)).any():
+            return None
         is_cut: Mask = (power_w >= allowed_w[..., DRAW, None]) & is_limited[..., DRAW, None]
         is_cut |= (power_w <= -allowed_w[..., SUPPLY, None]) & is_limited[..., SUPPLY, None]
         # See `find_beyond_limits`.

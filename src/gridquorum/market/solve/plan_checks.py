@@ -4,7 +4,7 @@ import numpy as np
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Plan
-from gridquorum.market.credit.ranges import DRAW, SUPPLY
+from gridquorum.market.credit.ranges import DRAW, SUPPLY, find_excesses, measure_range
 from gridquorum.market.solve.errors import SolveError
 from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.units import HORIZON, Int64Array
@@ -30,5 +30,7 @@ def find_passed_limits(power_w: Int64Array, solve: Solve) -> Mask:
     `solve` must have the rows of all sites.
     """
     bounds_w, zones = solve.bids.bounds_w, solve.exchange.zones
-    is_passed = ((power_w < -bounds_w[..., SUPPLY, None]) | (power_w > bounds_w[..., DRAW, None])).any(0)
+    is_beyond = find_excesses(measure_range(power_w), bounds_w)
+    beyond_w, bounds_w = power_w[is_beyond], bounds_w[is_beyond]
+    is_passed = ((beyond_w < -bounds_w[..., SUPPLY, None]) | (beyond_w > bounds_w[..., DRAW, None])).any(0)
     return np.asarray(is_passed | zones.find_overloads(zones.sum_rows(power_w)).any(0))

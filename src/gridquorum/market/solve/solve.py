@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from gridquorum.market.balancing.margins import MarginCuts, Margins
-from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.arrays import Mask, SiteRows
 from gridquorum.market.core.schedule import Correction, Plan
 from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.credit.ranges import measure_range
@@ -313,9 +313,9 @@ class Solve(Struct, frozen=True, dict=True):
         return build_request_document(self.bids.sites, self.exchange, self.tracker, self.terms)
 
     @cached_property
-    def leaf_indexes(self) -> dict[int, int]:
+    def leaf_indexes(self) -> SiteRows:
         """By asked site: the index of its request."""
-        return dict(zip(self.bids.sites.tolist(), range(len(self.bids.sites)), strict=True))
+        return SiteRows(self.bids.sites, self.site_count)
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
