@@ -47,6 +47,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An open solve changes its terms](solve-revisions.md)
 - [Requests for a solve are deferred, not refused](solve-requests.md)
 - [One state for each site in a solve](site-states.md)
+- [Await a site only while it matters](waiting-for-sites.md)
 - [Missing and late sites](stale-values.md)
 - [Provisional plans move no money](provisional-trades.md)
 - [Powers beyond 32 bits](wide-powers.md)

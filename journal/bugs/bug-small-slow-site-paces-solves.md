@@ -1,4 +1,4 @@
-# A slow site of 1 kW paces a long search
+# A slow site of 1 kW paced a long search
 
 **Found by** the tester of solves, a model, on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `await_lagging_sites` paces every round from `TYPICAL_STEP_COUNT` steps on for any lagging site, whatever its share of the steps.
 
-**Still open.** No fix was tried. A certificate needs that site's answer to the last prices, but the rounds before those need not wait for it.
+**Fix.** Small lagging sites are detached: [the others search around their last bids](../waiting-for-sites.md), and wait for an answer only while such a bid fails the certificate.
 
-**Test.** `test_outage_gets_a_certified_plan_within_20_s_beside_a_slow_site_of_1_kw` in `tests/market/test_late_solves.py`, an expected failure.
+**Cost.** A site that takes over 2 s gets its own row from a repeat, so each trigger then opens two solves.
+
+**Test.** `test_outage_gets_a_certified_plan_within_20_s_beside_a_slow_site_of_1_kw` in `tests/market/test_late_solves.py`, which was an expected failure, and `tests/market/test_detached_sites.py`.

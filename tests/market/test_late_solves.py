@@ -20,7 +20,6 @@ from tests.market_scenarios.sites import (
 )
 
 UNPLANNED_INTERVAL = mark_known_bug("journal/bugs/bug-step-in-unplanned-interval.md")
-SMALL_SLOW_SITE = mark_known_bug("journal/bugs/bug-small-slow-site-paces-solves.md")
 
 
 @pytest.mark.parametrize("has_row", [True, pytest.param(False, marks=UNPLANNED_INTERVAL)])
@@ -38,7 +37,7 @@ def test_step_beyond_the_grid_limit_starts_a_solve_within_60_s(has_row):
     assert district.run_until(3)
 
 
-@pytest.mark.parametrize("delay_ms", [0, pytest.param(1800, marks=SMALL_SLOW_SITE)])
+@pytest.mark.parametrize("delay_ms", [0, 1800, 6000])
 def test_outage_gets_a_certified_plan_within_20_s_beside_a_slow_site_of_1_kw(tmp_path, delay_ms):
     """The district's clock is simulated."""
     generate_scenario(tmp_path, 12, seed=1)

@@ -73,7 +73,7 @@ def test_revision_awaits_the_revised_sites_but_no_held_one():
 def test_lagging_site_sets_the_pace_until_it_is_quick_or_silent():
     tracker = close_rounds(start_tracker(), 10, lag=MAX_STALE_ROUND_COUNT + 1)
     assert tracker.states[0] == LAGGING and list_awaited_sites(tracker) == [1, 2, 3]
-    tracker = tracker.await_sites([], Stage.SEARCH)
+    tracker = tracker.start_pacing(tracker.is_detached, Stage.SEARCH)
     assert list_awaited_sites(tracker) == [0]
     assert list_awaited_sites(tracker, Stage.BALANCE) == [1, 2, 3]
     assert close_rounds(tracker, 1, lag=0, round_ms=800).states[0] == LAGGING

@@ -355,8 +355,7 @@ def test_any_second_step_beside_a_slow_supplier_is_planned_within_a_minute(seed)
 
 
 @pytest.mark.parametrize("delay_ms", [2100, 2500])
-def test_search_restarts_for_a_large_slow_site_while_a_small_one_paces(delay_ms):
-    """At 2,100 ms, the grid's first bid is too few rounds late to count as slow."""
+def test_large_slow_site_is_heard_beside_a_small_one(delay_ms):
     events = (
         SiteSlow(sites=("grid",), at_minute=1, delay_ms=delay_ms),
         SiteSlow(sites=("kiosk",), at_minute=1, delay_ms=1900),
@@ -364,7 +363,8 @@ def test_search_restarts_for_a_large_slow_site_while_a_small_one_paces(delay_ms)
     kiosk = create_site("kiosk", create_load(10), electricity=(30, 0))
     district, plans = run_drift_beside_slow_grid(events, kiosk)
     assert not any(end.failure for end in district.solve_ends)
-    assert all(plan.rounds.all() for plan in plans)
+    assert_slow_sites_are_heard(district, plans, is_awaited=False)
+    assert plans[-1].is_certified
     assert_tariff_prices(plans)
 
 

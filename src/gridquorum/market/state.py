@@ -84,6 +84,8 @@ class State(Record, frozen=True):
     drift_wait_start_ms: int | None = None
     # The slow sites of the last solve, if one of them missed a whole paced round.
     slow_sites: tuple[int, ...] = ()
+    # By site that the next solve begins with as detached; see `solve/renewals.py`.
+    site_latencies_ms: dict[int, int] = msgspec.field(default_factory=dict)
     missing_sites: dict[int, MissingSite] = msgspec.field(default_factory=dict)
     # The time of the block that confirmed the last schedule.
     confirmation_ms: int = 0

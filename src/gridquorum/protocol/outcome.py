@@ -294,6 +294,8 @@ class Outcome(Record, frozen=True, dict=True):
     final_day: FinalDayReference | None = None
     # As `applied_payment_records`, for the utility's invoice.
     applied_invoice_records: tuple[InvoiceRecord, ...] = ()
+    # Whether the next block opens a solve, which this one has left to it in order to be a checkpoint.
+    is_solve_deferred: bool = False
 
     @property
     def document_heights(self) -> tuple[range, ...]:

@@ -456,7 +456,8 @@ class AgentCore:
         is_binding = outcome.schedule is None or outcome.schedule.binding_interval is not None
         is_row_coming = not is_binding or (self.row is not None and solve != self._schedule_solve)
         first_solve_ms = (genesis.first_interval - 1) * INTERVAL_MS + genesis.parameters.roll_delay_ms
-        is_solve_coming = outcome.open_solve is not None or header.context.time_ms < first_solve_ms
+        is_solve_coming = outcome.open_solve is not None or outcome.is_solve_deferred
+        is_solve_coming |= header.context.time_ms < first_solve_ms
         # The ledger keeps a request until a solve starts, so it needs no repetition.
         solve = solve if missed_solve is None else missed_solve
         if is_solve_coming or is_row_coming or solve == self._held_request_solve:

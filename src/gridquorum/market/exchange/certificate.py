@@ -30,7 +30,8 @@ subtracted from e and from r. Values are in W times the unit of a price.
 journal/certificate.md has the evidence for the constants.
 """
 
-from functools import cached_property
+from bisect import bisect_left
+from functools import cached_property, partial
 from typing import Annotated, Final
 
 import numpy as np
@@ -193,6 +194,26 @@ def are_bids_optimal(tolerances: Tolerances, regrets: Regrets) -> bool:
     return REGRET_DIVISOR * regrets.total <= tolerances.traded_value and bool(
         (distant_room_w <= tolerances.max_distant_room_w).all()
     )
+
+
+def find_outdated_bids(
+    tolerances: Tolerances, site_zones: Int64Array, answers: Answers, limits_w: Int64Array
+) -> dict[int, int]:
+    """Return the rows of standing `answers` that could change the result too much, each with its rank.
+
+    The others, which have the smallest regrets, together use at most half of each limit of tests 1 and 2.
+    """
+    sum_selected = partial(sum_regrets, tolerances, site_zones, answers, limits_w)
+    ranks = sum_selected(answers.has_bid)[1].ranks
+    positions = ranks.argsort(kind="stable").argsort()
+
+    def exceeds_half(last_position: int) -> bool:
+        part, _ = sum_selected(positions <= last_position)
+        return not are_bids_optimal(tolerances, part.add(part))
+
+    first_position = bisect_left(range(len(positions)), True, key=exceeds_half)
+    rows = np.flatnonzero(answers.has_bid & (positions >= first_position))
+    return dict(zip(rows.tolist(), ranks[rows].tolist(), strict=True))
 
 
 def are_imbalances_small(

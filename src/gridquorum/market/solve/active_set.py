@@ -74,6 +74,7 @@ def _select_sites(
     round_input, regrets = evaluation.input, evaluation.site_regrets
     # An offer answers only the rounds that ask its site.
     is_selected = is_unanswered | round_input.is_at_offer
+    is_selected[list(round_input.detached_sites)] = True
     if columns.zones.feeders:
         is_congested = np.asarray(observation.congestion.find_feeder_pools().any(2))
         is_selected |= is_congested[columns.zones.site_zones, range(MARKET_COUNT)].any(1)

@@ -1,10 +1,11 @@
 """Applies a block's time and bids to a solve, and decides when it awaits its sites (see `site_tracker.py`).
 
-1. Rounds are paced until the balance deadline once the LAGGING sites have over 1/8 of a market's first steps.
-   If the search so far has lacked them, it begins again. Smaller ones pace it until the search deadline, from
-   when it would end or fail, or becomes long. So no solve ends before they have answered its last prices.
-2. Until a LAGGING site's first bid, each round repeats its requests.
-3. A solve that would fail while a LAGGING site's vector is stale awaits that site until the balance deadline.
+1. Rounds are paced until the balance deadline once the LAGGING sites have over 1/8 of a market's first steps,
+   or include the grid connection. If the search so far has lacked them, it begins again. Smaller ones are
+   detached (see `renewals.py`). They pace the search only if it fails, or if their renewals move the prices.
+2. Until a pacing site's first bid, each round repeats its requests.
+3. A solve that would fail while a LAGGING site's vector is stale awaits that site until the balance deadline,
+   unless the detached sites have too little room to prevent that.
 4. Each site that joins the search disturbs it. So a warm solve admits a first bid only early, in a grace
    period, or from a LAGGING site. An overdue one admits only those of EXPECTED sites. Any other is held,
    and asks for the next solve.
@@ -27,6 +28,7 @@ from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.solve.admission import Admission
 from gridquorum.market.solve.budget import Budget, Stage
+from gridquorum.market.solve.renewals import find_unsettled_sites, start_detached_sites
 from gridquorum.market.solve.search_state import Phase
 from gridquorum.market.solve.site_tracker import (
     CONNECTING_GRACE_FACTOR,
@@ -44,8 +46,6 @@ from gridquorum.protocol.units import ELECTRICITY
 
 # LAGGING sites are large if they have over this fraction of a market's first steps.
 LARGE_STEP_DIVISOR: Final = 8
-# Smaller ones set the pace of a search with this many steps.
-TYPICAL_STEP_COUNT: Final = 40
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
 MAX_BLOCK_GAP_MS: Final = 10_000
 # A solve without any bid ends after this fraction of its timeout, in which a censor would have been removed.
@@ -107,24 +107,58 @@ def admit_round(
 
 
 def await_lagging_sites(solve: Solve, parameters: MarketParameters) -> Solve | None:
-    """Apply the second part of rule 1 to an evaluated round. Return None unless pacing begins."""
-    tracker, search = solve.tracker, solve.search
-    if tracker.paced_stage is not None or not tracker.find_sites(SiteState.LAGGING).any():
+    """Apply the second part of rule 1 to an evaluated round. Return None unless further sites are pacing."""
+    tracker = solve.tracker
+    if not (tracker.is_detached.any() and _may_begin_pacing(solve, parameters)):
         return None
-    is_due = solve.is_closing or search.step_count >= TYPICAL_STEP_COUNT or search.failing_signs is not None
-    is_paced = is_due and _may_begin_pacing(solve, parameters)
-    return replace(solve, tracker=replace(tracker, paced_stage=Stage.SEARCH)) if is_paced else None
+    if not (is_needed := find_unsettled_sites(solve) | _find_relieving_sites(solve)).any():
+        return None
+    return replace(solve, tracker=tracker.start_pacing(is_needed, Stage.SEARCH))
 
 
 def defer_failure(solve: Solve, is_proven: bool) -> Solve | None:
     """Apply rule 3. Return None if the solve is to fail."""
     tracker = solve.tracker
-    # A LAGGING site's answers to the smallest steps are still to come.
-    if not is_proven and tracker.find_sites(SiteState.LAGGING).any():
+    if (is_relieving := _find_relieving_sites(solve)).any() and solve.stage <= Stage.BALANCE:
+        return replace(solve, tracker=tracker.start_pacing(is_relieving, Stage.BALANCE))
+    # A pacing site's answers to the smallest steps are still to come.
+    if not is_proven and (tracker.find_sites(SiteState.LAGGING) & tracker.is_pacing).any():
         return solve
     if tracker.has_lag(MAX_STALE_ROUND_COUNT) and solve.stage <= Stage.BALANCE:
         return replace(solve, tracker=replace(tracker, paced_stage=Stage.BALANCE))
     return None
+
+
+def pace_large_sites(full: Solve, is_counted: Mask, parameters: MarketParameters) -> SiteTracker | None:
+    """Apply the first part of rule 1. Return None if the sites of `is_counted` are small together.
+
+    The slowest of them stay detached as far as they are small together.
+    """
+    first, sites = _create_first_exchange(full, parameters), np.flatnonzero(is_counted)
+    sites = sites[np.argsort(-full.tracker.latencies_ms[sites], kind="stable")]
+    step_w = expand_steps(first.step_bits[sites]).sum(2).cumsum(0)
+    is_needed = np.zeros_like(is_counted)
+    is_needed[sites] = (LARGE_STEP_DIVISOR * step_w > first.total_step_w.sum((0, 2))).any(1)
+    if (offer := full.grid_offer) is not None:
+        # Its offer would otherwise answer for it.
+        is_needed[offer.site] |= is_counted[offer.site]
+    return full.tracker.start_pacing(is_needed, Stage.BALANCE) if is_needed.any() else None
+
+
+def _find_relieving_sites(solve: Solve) -> Mask:
+    """Return the detached sites with room against a failing search's excess, if it could suffice."""
+    search, is_relieving = solve.search, np.zeros(solve.site_count, np.bool_)
+    if (signs := search.failing_signs) is None:
+        return is_relieving
+    rows = np.flatnonzero(solve.tracker.is_detached[search.sites])
+    sites, site_signs = search.sites[rows], search.exchange.zones.spread_signs(signs, rows)
+    bounds_w, power_w = solve.bids.bounds_w[sites], search.answers.power_w[rows]
+    room_w = np.where(site_signs > 0, bounds_w[..., :1] + power_w, bounds_w[..., 1:] - power_w).clip(0)
+    room_w *= site_signs != 0
+    excess_w = (search.find_excesses() * signs).max(0)
+    if (excess_w <= room_w.sum(0) + search.balance_tolerance_w).all():
+        is_relieving[sites] = room_w.any((1, 2))
+    return is_relieving
 
 
 def find_held_sites(solve: Solve) -> Mask:
@@ -133,6 +167,8 @@ def find_held_sites(solve: Solve) -> Mask:
     is_absent = (bids.accepted_rounds == 0) & tracker.find_sites(SiteState.HELD)
     ages = solve.round - np.maximum(bids.accepted_rounds, tracker.terms_rounds - 1)
     is_fixed: Mask = bids.is_contained | is_absent | (ages > MAX_STALE_ROUND_COUNT)
+    # A site that the round has not asked is a standing one.
+    is_fixed[bids.sites] |= tracker.is_detached[bids.sites]
     return is_fixed
 
 
@@ -189,15 +225,14 @@ def _await_large_sites(parent: Solve, solve: Solve, parameters: MarketParameters
     if not ((is_first_bid | (is_lagging & ~was_lagging)).any() and _may_begin_pacing(solve, parameters)):
         return solve
     is_counted = is_lagging | is_first_bid
+    full = solve.include_all_rows()
+    if (tracker := pace_large_sites(full, is_counted, parameters)) is None:
+        return solve
+    is_first_bid &= tracker.is_pacing
     if solve.tracker.paced_stage == Stage.BALANCE:
         # Only further large sites restart the search again, and each of them once.
-        is_counted = is_first_bid & (parent.tracker.heard_rounds == 0)
-    full = solve.include_all_rows()
-    first = _create_first_exchange(full, parameters)
-    lagging_step_w = first.zones.sum_steps(first.step_bits, is_counted)
-    if (LARGE_STEP_DIVISOR * lagging_step_w.sum((0, 2)) <= first.total_step_w.sum((0, 2))).all():
-        return solve
-    tracker = replace(solve.tracker, paced_stage=Stage.BALANCE)
+        is_first_bid &= parent.tracker.heard_rounds == 0
+        is_first_bid &= pace_large_sites(full, is_first_bid, parameters) is not None
     if is_first_bid.any():
         return _restart_search(replace(full, tracker=tracker), parameters)
     return replace(solve, tracker=tracker)
@@ -212,7 +247,9 @@ def _restart_search(full: Solve, parameters: MarketParameters) -> Solve:
     """Open the next round, which asks all sites. Late answers to the abandoned search would mislead it."""
     exchange, round_number = _create_first_exchange(full, parameters), full.round + 1
     search = create_search(full.task, exchange, full.bids, parameters, full.is_cold, round_number)
-    return replace(full, search=search, bids=replace(full.bids, rounds={}), round=round_number)
+    return start_detached_sites(
+        replace(full, search=search, bids=replace(full.bids, rounds={}), round=round_number)
+    )
 
 
 def _discard_stale_grid_bid(solve: Solve) -> Solve:

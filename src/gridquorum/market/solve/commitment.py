@@ -228,7 +228,8 @@ def _has_relaxed_stage_ended(topology: Topology, solve: Solve) -> bool:
 def _is_accurate(solve: Solve, gap_percent: int) -> bool:
     """A leader must not shape the decisions by choosing who is heard."""
     search = solve.search
-    return search.step_count >= MIN_STEP_COUNT and search.gap_percent <= gap_percent and not solve.is_waiting
+    is_complete = not (solve.is_waiting or solve.may_be_censored)
+    return search.step_count >= MIN_STEP_COUNT and search.gap_percent <= gap_percent and is_complete
 
 
 def _has_time(solve: Solve, round_count: int) -> bool:

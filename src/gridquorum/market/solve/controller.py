@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from gridquorum.market.balancing.balancing import plan_target
 from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.solve_task import SolveTask
-from gridquorum.market.solve.attendance import advance_time
+from gridquorum.market.solve.attendance import advance_time, pace_large_sites
 from gridquorum.market.solve.budget import Budget, Stage
 from gridquorum.market.solve.commitment import plan_next_stage
 from gridquorum.market.solve.correction_releases import give_up_limits, reopen_limits
@@ -37,6 +37,12 @@ from gridquorum.market.solve.price_limits import lacks_proof, raise_prices
 from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
 from gridquorum.market.solve.releases import has_prior_release, may_publish, plan_release
 from gridquorum.market.solve.relief_prices import record_first_values
+from gridquorum.market.solve.renewals import (
+    MEASUREMENT_SPACING_MS,
+    UNMEASURED_LATENCY_MS,
+    list_latencies,
+    start_detached_sites,
+)
 from gridquorum.market.solve.revisions import (
     defer_late_task,
     revise_solve,
@@ -78,7 +84,7 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
     task = replace(task, awaited_sites=_list_awaited_sites(state, block.time_ms, is_repeat), staging=staging)
     task = replace(task, follows_failed_correction=has_failed_correction(state))
     if is_repeat:
-        task = _resume_task(state, block, task)
+        state, task = _await_unmeasured_sites(state, _resume_task(state, block, task), block.time_ms)
     if state.is_solve_requested or state.deferred_requests.priority is not None:
         # Solves that keep timing out must leave idle time, so a request has the higher priority only once.
         task = replace(
@@ -90,10 +96,10 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         is_solve_requested=False,
         is_repeat_due=False,
         is_outage_reported=False,
-        deferred_requests=state.deferred_requests.record_solve_start(),
+        deferred_requests=state.deferred_requests.record_solve_start(is_repeat),
     )
     # The grace period would end before the slow sites' first bids.
-    return _open_solve(state, block, task, state.slow_sites + task.awaited_sites)
+    return _open_solve(state, block, task, task.awaited_sites, state.slow_sites)
 
 
 def has_failed_correction(state: State) -> bool:
@@ -226,9 +232,12 @@ def _record_attendance(state: State, solve: Solve) -> State:
         # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
         missing_sites = update_missing_sites(solve)
         state = replace(state, is_site_expected=tracker.heard_rounds > 0, missing_sites=missing_sites)
-    if solve.correction is None and not state.roster.parameters.min_round_count:
+    if state.roster.parameters.min_round_count:
+        return state
+    if solve.correction is None:
         state = replace(state, slow_sites=tracker.list_slow_sites())
-    return state
+    latencies_ms = list_latencies(solve, state.membership.declarations, state.roster.parameters)
+    return replace(state, site_latencies_ms=latencies_ms)
 
 
 def _list_awaited_sites(state: State, time_ms: int, is_repeat: bool) -> tuple[int, ...]:
@@ -242,6 +251,18 @@ def _list_awaited_sites(state: State, time_ms: int, is_repeat: bool) -> tuple[in
         and missing.next_wait_ms <= time_ms
         and (is_repeat or standings[site].has_recent_request(time_ms, timeout_ms))
     )
+
+
+def _await_unmeasured_sites(state: State, task: Task, time_ms: int) -> tuple[State, Task]:
+    """A repeat may give way before its wait has been in vain, so that wait counts from its start."""
+    latencies_ms, missing_sites = dict(state.site_latencies_ms), dict(state.missing_sites)
+    sites = [site for site, latency_ms in latencies_ms.items() if latency_ms == UNMEASURED_LATENCY_MS]
+    for site in sites:
+        del latencies_ms[site]
+        if site in missing_sites and site not in task.awaited_sites:
+            missing_sites[site] = replace(missing_sites[site], next_wait_ms=time_ms + MEASUREMENT_SPACING_MS)
+    state = replace(state, site_latencies_ms=latencies_ms, missing_sites=missing_sites)
+    return state, replace(task, awaited_sites=tuple(sorted({*task.awaited_sites, *sites})))
 
 
 def _resume_task(state: State, block: BlockInput, task: Task) -> Task:
@@ -261,26 +282,33 @@ def _open_solve(
     block: BlockInput,
     task: Task,
     lagging_sites: tuple[int, ...] = (),
+    pacing_sites: tuple[int, ...] = (),
     paced_stage: Stage = Stage.BALANCE,
 ) -> State:
     if task.staging.number:
         # Under a retry's number, the sites know none of their decisions.
         task = replace(task, staging=task.staging.move_on(StageKind.RELAX))
-    solve = create_solve(state, block, task)
-    if lagging_sites:
-        solve = replace(solve, tracker=solve.tracker.await_sites(lagging_sites, paced_stage))
+    solve, latencies_ms = create_solve(state, block, task), state.site_latencies_ms
+    if lagging_sites or pacing_sites or latencies_ms:
+        tracker = solve.tracker.await_sites(lagging_sites + pacing_sites)
+        tracker = tracker.await_sites(list(latencies_ms), list(latencies_ms.values()))
+        if pacing_sites:
+            tracker = tracker.start_pacing(np.isin(np.arange(solve.site_count), pacing_sites), paced_stage)
+        solve = replace(solve, tracker=tracker)
+        # A site that only asks for solves must not delay an urgent one.
+        is_counted = tracker.is_detached & (tracker.latencies_ms < UNMEASURED_LATENCY_MS)
+        tracker = pace_large_sites(solve, is_counted, state.roster.parameters) or tracker
+        solve = start_detached_sites(replace(solve, tracker=tracker))
     return replace(state, solve=solve, solve_count=solve.number)
 
 
 def _open_retry(state: State, ended: Solve, block: BlockInput, task: Task) -> State:
-    """It has no time to find the lagging sites again."""
+    """It has no time to find the pacing sites again."""
     task, tracker = defer_late_task(task, block.time_ms), ended.tracker
-    lagging_sites = tuple(np.flatnonzero(tracker.find_sites(SiteState.LAGGING)).tolist())
+    pacing_sites = tuple(np.flatnonzero(tracker.find_sites(SiteState.LAGGING) & tracker.is_pacing).tolist())
     if lost_sites := task.awaited_sites[len(ended.task.awaited_sites) :]:
-        return _open_solve(state, block, task, lost_sites + lagging_sites)
-    if tracker.paced_stage is None:
-        return _open_solve(state, block, task)
-    return _open_solve(state, block, task, lagging_sites, tracker.paced_stage)
+        return _open_solve(state, block, task, (), lost_sites + pacing_sites)
+    return _open_solve(state, block, task, (), pacing_sites, tracker.paced_stage or Stage.SEARCH)
 
 
 def _restart_after_halt(state: State, ended: Solve, block: BlockInput) -> State:

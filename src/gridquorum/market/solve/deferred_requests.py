@@ -28,17 +28,19 @@ class Priority(IntEnum):
 class DeferredRequests(Record, frozen=True):
     # The highest among them; None if there are none.
     priority: Priority | None = None
-    # The start and the end of the last solve that was no correction; None while such a solve is open.
+    # The start and the end of the last solve that was no correction; None while one is open, but a repeat.
     last_solve_ms: tuple[int, int] | None = (0, 0)
 
     def add_request(self, priority: Priority) -> "DeferredRequests":
         return replace(self, priority=max(priority, self.priority or priority))
 
-    def record_solve_start(self) -> "DeferredRequests":
-        return DeferredRequests(None, None)
+    def record_solve_start(self, is_repeat: bool = False) -> "DeferredRequests":
+        """A repeat counts as idle time, since it may only be waiting for a slow site."""
+        return DeferredRequests(None, self.last_solve_ms if is_repeat else None)
 
     def record_solve_end(self, start_ms: int, end_ms: int) -> "DeferredRequests":
-        return replace(self, last_solve_ms=(start_ms, end_ms))
+        has_waited = self.priority is not None and self.last_solve_ms is not None
+        return self if has_waited else replace(self, last_solve_ms=(start_ms, end_ms))
 
     def get_due_ms(self, boundary_ms: int) -> int | None:
         """`boundary_ms` is the start of the last plan's first interval."""

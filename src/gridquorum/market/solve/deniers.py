@@ -20,6 +20,7 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT
 from gridquorum.market.exchange.certificate import find_wide_sites
 from gridquorum.market.solve.failures import find_silent_sites
+from gridquorum.market.solve.renewals import is_awaited_in_vain
 from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS, MissingSite, SiteState
 from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.units import INTERVAL_MS
@@ -41,7 +42,8 @@ def list_deniers(solve: Solve) -> tuple[int, ...]:
     else:
         is_wide = find_wide_sites(bids.bounds_w.sum(2)).any(1)
         is_late = tracker.punctual_rounds < solve.round - 2
-        is_slow = tracker.find_sites(SiteState.LAGGING) & (tracker.paced_stage is not None)
+        is_slow = tracker.find_sites(SiteState.LAGGING) & tracker.is_pacing
+        is_slow[list(solve.renewed_ranks)] = True
         is_absent = find_silent_sites(solve) & (bids.accepted_rounds > 0)
         is_denier |= solve.is_awaited & (
             is_slow | is_absent | (is_wide & is_late) | bids.find_contradictions()
@@ -54,7 +56,7 @@ def update_missing_sites(solve: Solve) -> dict[int, MissingSite]:
     new, missing_sites = MissingSite(solve.time_ms + MAX_PROVISIONAL_INTERVAL_COUNT * INTERVAL_MS), {}
     for site in _select_widest(solve, solve.is_awaited & find_silent_sites(solve)):
         missing_sites[site] = solve.missing_sites.get(site, new)
-        if site in solve.task.awaited_sites:
+        if is_awaited_in_vain(solve, site):
             missing_sites[site] = replace(missing_sites[site], next_wait_ms=solve.time_ms + WAIT_SPACING_MS)
     return missing_sites
 

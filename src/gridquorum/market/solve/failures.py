@@ -79,7 +79,8 @@ def list_lost_suppliers(
 
 def find_silent_sites(solve: Solve) -> Mask:
     bids = solve.bids
-    is_stale = (bids.accepted_rounds == 0) | (solve.round - 1 - bids.accepted_rounds > MAX_STALE_ROUND_COUNT)
+    is_stale = (solve.round - 1 - bids.accepted_rounds > MAX_STALE_ROUND_COUNT) & ~solve.tracker.is_detached
+    is_stale |= bids.accepted_rounds == 0
     is_missing: Mask = is_stale & ~(bids.is_contained | solve.is_shared_limit) & (bids.max_width_w > 0)
     return is_missing
 

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.core.arrays import Mask, clip_values
+from gridquorum.market.core.arrays import Mask, clip_values, find_rows
 from gridquorum.market.exchange import certificate
 from gridquorum.market.exchange.certificate import Regrets, SiteRegrets, Tolerances
 from gridquorum.market.exchange.update import Exchange, Observation, average_costs, sum_responses
@@ -37,7 +37,8 @@ def check_search(search: Search, observation: Observation) -> Search:
     gap_percent = certificate.compute_gap_percent(tolerances, regrets, imbalance_w)
     if search.phase == Phase.BALANCING:
         # Shrinking steps make the marginal values swing, and the gap does not cover a site that is held.
-        has_stale_site = (answers.has_bid & observation.is_held & round_input.is_awaited[search.sites]).any()
+        is_counted = round_input.is_awaited & _find_untested_sites(round_input)
+        has_stale_site = (answers.has_bid & is_counted[search.sites]).any()
         if gap_percent > search.gap_percent or has_stale_site:
             return search
         return replace(search, prices=prices, gap_percent=gap_percent)
@@ -45,9 +46,11 @@ def check_search(search: Search, observation: Observation) -> Search:
         search.prices is not None,
         replace(search, prices=prices, gap_percent=gap_percent),
     )
-    may_close = has_two_rounds and round_input.may_close and search.failing_signs is None
-    may_close = may_close and certificate.are_bids_optimal(tolerances, regrets)
-    may_close = may_close and _is_nearly_balanced(search, tolerances, observation, is_tested)
+    is_waiting = bool((round_input.is_held & round_input.is_awaited).any())
+    has_converged = has_two_rounds and (round_input.may_close or is_waiting) and search.failing_signs is None
+    has_converged = has_converged and certificate.are_bids_optimal(tolerances, regrets)
+    has_converged = has_converged and _is_nearly_balanced(search, tolerances, observation, is_tested)
+    may_close = has_converged and round_input.may_close
     regrets, site_regrets = _add_standing_regrets(search, tolerances, regrets, site_regrets)
     evaluation = replace(evaluation, site_regrets=site_regrets)
     if not certificate.are_bids_optimal(tolerances, regrets):
@@ -55,12 +58,22 @@ def check_search(search: Search, observation: Observation) -> Search:
         evaluation = replace(evaluation, needs_full_round=needs_full_round, needs_renewal=may_close)
         return replace(search, evaluation=evaluation)
     if not may_close:
-        return replace(search, evaluation=evaluation)
+        return replace(search, evaluation=evaluation, is_idle=has_converged)
     if search.slack_w is None and search.step_count <= LONG_STEP_COUNT and not round_input.is_past_deadline:
         is_reset, slack_w = find_unsupported_prices(search, tolerances, volume_w, round_input)
         if is_reset.any():
             evaluation = replace(evaluation, is_reset=is_reset, needs_full_round=True)
             return replace(search, slack_w=slack_w, evaluation=evaluation)
+    is_optimal, outdated_ranks = _check_detached_bids(search, tolerances, regrets)
+    blocking_sites = tuple(
+        site
+        for site in round_input.renewable_sites
+        if site in outdated_ranks or not round_input.answered_rounds[site]
+    )
+    evaluation = replace(evaluation, outdated_ranks=outdated_ranks, blocking_sites=blocking_sites)
+    # Without an outdated bid, the other sites still have over half of a limit.
+    if blocking_sites or not (is_optimal or outdated_ranks):
+        return replace(search, evaluation=evaluation, is_idle=bool(blocking_sites))
     proof = _create_proof(replace(search, evaluation=evaluation), round_input, tolerances, observation)
     return replace(search, proof=proof, evaluation=evaluation)
 
@@ -118,12 +131,34 @@ def _add_standing_regrets(
     return total, by_site
 
 
+def _check_detached_bids(
+    search: Search, tolerances: Tolerances, regrets: Regrets
+) -> tuple[bool, dict[int, int]]:
+    """Return whether they pass tests 1 and 2 beside the others' `regrets`, and else the outdated ones."""
+    sites = np.array(search.get_evaluation().input.detached_sites, np.int64)
+    if not len(sites):
+        return True, {}
+    rows = find_rows(search.sites, sites)
+    bids = search.exchange.zones.site_zones[rows], search.answers.select(rows), search.limits_w[sites]
+    detached, _ = certificate.sum_regrets(tolerances, *bids, np.ones(len(sites), np.bool_))
+    if certificate.are_bids_optimal(tolerances, regrets.add(detached)):
+        return True, {}
+    ranks = certificate.find_outdated_bids(tolerances, *bids)
+    return False, {int(sites[row]): rank for row, rank in ranks.items()}
+
+
 def _find_tested_sites(search: Search, round_input: RoundInput) -> Mask:
     has_bid = search.answers.has_bid
     if (standing := search.standing) is not None:
         has_bid = standing.columns.has_bid.copy()
         has_bid[search.sites] = search.answers.has_bid
-    return has_bid & ~round_input.is_held
+    return has_bid & ~_find_untested_sites(round_input)
+
+
+def _find_untested_sites(round_input: RoundInput) -> Mask:
+    is_untested = round_input.is_held.copy()
+    is_untested[list(round_input.detached_sites)] = False
+    return is_untested
 
 
 def _create_proof(
@@ -141,6 +176,7 @@ def _create_proof(
         for sites, answers in later:
             power_w[sites] = answers.power_w
     deniers = _list_deniers(search, round_input.is_awaited & ~is_tested, tolerances, width_w, total_step_w)
+    deniers = tuple(sorted((*deniers, *search.get_evaluation().outdated_ranks)))
     imbalances = observation.accepted_imbalance_w, observation.is_exhausted
     return Proof(tolerances, search.step_count, power_w, is_tested, *imbalances, deniers, search)
 

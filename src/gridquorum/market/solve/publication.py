@@ -19,6 +19,7 @@ from gridquorum.market.solve.feeder_reversals import attribute_imbalance
 from gridquorum.market.solve.plan_checks import check_plan
 from gridquorum.market.solve.price_limits import limit_published_prices, lower_shortage_prices
 from gridquorum.market.solve.relief_prices import limit_relief_prices
+from gridquorum.market.solve.renewals import lacks_slow_answers
 from gridquorum.market.solve.repeats import Repeat, plan_repeat
 from gridquorum.market.solve.schedule_document import compute_held_vectors, publish_plan
 from gridquorum.market.solve.solve import Solve
@@ -85,7 +86,7 @@ def _record_search(state: State, solve: Solve, warm_start: WarmStart, deniers: t
         warm_start=warm_start,
         margin_cuts=solve.task.margin_cuts,
         is_ramp_relaxed=Revision.RAMPS in solve.task.revisions,
-        is_repeat_due=repeat is not None,
+        is_repeat_due=repeat is not None or lacks_slow_answers(solve, state.site_latencies_ms, deniers),
         repeat=repeat or Repeat(),
     )
 

@@ -204,6 +204,7 @@ def _drop_scarce_shifts(state: State, solve: Solve) -> Task | None:
     scarcity_price, cap = compute_price_thresholds(state.roster.topology)
     thresholds = np.where(solve.first_prices * signs <= scarcity_price, scarcity_price, cap)
     full, is_free = solve.include_all_rows(), ~find_held_sites(solve) | solve.is_at_offer
+    is_free |= solve.tracker.is_detached
     bids = full.bids.answers.select(is_free), full.search.limits_w[is_free], full.imbalance_w
     is_proven = find_proven_scarcity(*bids, signs, thresholds, full.search.balance_tolerance_w)
     # A larger shortage keeps the stores' marginal values high until the search has found its own price.

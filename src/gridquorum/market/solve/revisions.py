@@ -27,10 +27,11 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.block import BlockInput
 from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.exchange.update import WarmStart, start_exchange
-from gridquorum.market.solve.budget import BALANCE_ROUND_COUNT
+from gridquorum.market.solve.budget import BALANCE_ROUND_COUNT, Stage
 from gridquorum.market.solve.commitment import find_unprobed_sites, list_staged_sites
 from gridquorum.market.solve.earlier_plans import keep_earlier_plan
 from gridquorum.market.solve.opening import create_solve
+from gridquorum.market.solve.renewals import start_detached_sites
 from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.site_tracker import SiteState
 from gridquorum.market.solve.solve import Solve, Task, create_search
@@ -157,6 +158,8 @@ def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_c
     parameters, new = state.roster.parameters, create_solve(state, block, task)
     tracker = solve.tracker.ask_all_sites().resume_sites()
     tracker = tracker.suspend_sites(find_unprobed_sites(replace(solve, tracker=tracker), task.staging))
+    if task.staging.repair is not None and tracker.is_detached.any():
+        tracker = tracker.start_pacing(tracker.is_detached, Stage.SEARCH)
     old = replace(solve.include_all_rows(), tracker=tracker)
     is_revised, exchange = _find_revised_sites(state, old, new), new.exchange
     # A probe's requests neither follow from a search, nor lead to one.
@@ -186,7 +189,7 @@ def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_c
         is_interrupted=old.is_interrupted,
         earlier_plan=keep_earlier_plan(state.roster.topology, old, new),
     )
-    return replace(state, solve=revised)
+    return replace(state, solve=start_detached_sites(revised))
 
 
 def _add_pending(solve: Solve, revision: Revision, sender: int) -> Solve:

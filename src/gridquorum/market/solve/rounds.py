@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.block import Findings
 from gridquorum.market.membership.roster import Roster
+from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.attendance import (
     admit_round,
     await_lagging_sites,
@@ -19,6 +20,7 @@ from gridquorum.market.solve.attendance import (
     find_held_sites,
 )
 from gridquorum.market.solve.overdue_prices import limit_overdue_prices
+from gridquorum.market.solve.renewals import find_renewable_sites, renew_requests
 from gridquorum.market.solve.search import evaluate_round, open_round, reopen_search, save_search
 from gridquorum.market.solve.search_state import Phase, RoundInput, Search, Verdict
 from gridquorum.market.solve.solve import Solve
@@ -54,7 +56,7 @@ def _advance_search(solve: Solve, parameters: MarketParameters, has_new_site: bo
     exchange = search.exchange
     has_shrunk = search.phase == Phase.BALANCING and exchange.step_scale < exchange.full_step_scale
     if paced := await_lagging_sites(solve, parameters):
-        solve = replace(paced, search=reopen_search(search))
+        solve = replace(paced, search=reopen_search(search, include_all_sites(search).answers))
     elif has_new_site and has_shrunk and search.verdict is None:
         # Those steps could not follow its vector.
         solve = replace(solve, search=reopen_search(search))
@@ -62,25 +64,29 @@ def _advance_search(solve: Solve, parameters: MarketParameters, has_new_site: bo
         solve = _apply_verdict(solve, parameters.balance_tolerance_w)
     if solve.has_ended:
         return replace(solve, round=solve.round + 1)
-    solve = solve.replace_search(open_round(solve.search))
+    solve = renew_requests(solve, open_round(solve.search))
     return replace(solve, tracker=solve.tracker.skip_others(solve.bids.sites), round=solve.round + 1)
 
 
 def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
     bids, is_at_offer, is_forced = solve.bids, solve.is_at_offer, _is_forced(solve, parameters)
     is_balancing, tracker = solve.search.phase == Phase.BALANCING, solve.tracker
+    is_held = find_held_sites(solve) & ~is_at_offer
+    is_detached = is_held & tracker.is_detached
     return RoundInput(
         round=solve.round,
         answered_rounds=np.where(is_at_offer, solve.round, bids.answered_rounds),
-        is_accepted=(bids.accepted_rounds == solve.round) | is_at_offer,
+        is_accepted=((bids.accepted_rounds == solve.round) & ~is_detached) | is_at_offer,
         # One lost bid does not count, since its site will answer the next request.
         is_late=(tracker.punctual_rounds < max(solve.round - 1, 1)) & ~is_at_offer,
-        is_held=find_held_sites(solve) & ~is_at_offer,
+        is_held=is_held,
         is_contained=bids.is_contained,
         is_at_offer=is_at_offer,
         is_awaited=solve.is_awaited,
         may_close=not (is_forced or solve.is_waiting),
         is_past_deadline=is_balancing or (solve.is_past_search_deadline and not is_forced),
+        detached_sites=tuple(np.flatnonzero(is_detached).tolist()),
+        renewable_sites=tuple(np.flatnonzero(is_detached & find_renewable_sites(solve, parameters)).tolist()),
     )
 
 
@@ -96,7 +102,9 @@ def _apply_verdict(solve: Solve, tolerance_w: int) -> Solve:
     search = solve.search
     has_time = search.phase == Phase.CLOSING and search.verdict == Verdict.PROVISIONAL
     deniers = search.proof.deniers if has_time and search.proof else ()
-    if sites := [site for site in deniers if solve.bids.accepted_rounds[site]]:
+    if sites := [
+        site for site in deniers if solve.bids.accepted_rounds[site] and not solve.tracker.is_detached[site]
+    ]:
         return _discard_bids(solve, sites)
     if search.verdict in (Verdict.CERTIFIED, Verdict.PROVISIONAL):
         solve = replace(solve.include_all_rows(), is_published=True)
@@ -124,5 +132,6 @@ def _list_obstructing_sites(search: Search, held_w: Int64Array) -> list[int]:
         return []
     signs = search.exchange.zones.spread_signs(search.failing_signs)
     is_adding = ((search.answers.power_w - held_w) * signs).sum((1, 2)) > 0
+    is_adding[list(search.get_evaluation().input.detached_sites)] = False
     sites: list[int] = np.flatnonzero(search.get_evaluation().input.is_held & is_adding).tolist()
     return sites

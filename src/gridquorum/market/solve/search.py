@@ -5,7 +5,8 @@
         +-> BALANCING <+ ------> PROVISIONAL, or CERTIFIED if the proof from before still holds
 
 1. SEARCHING determines the prices, which are the sites' mean marginal values. It ends when the last bids of
-   all sites that are not held pass tests 1 to 3 of `exchange/certificate.py`. Those bids are the *proof*.
+   all sites that are not held pass tests 1 to 3 of `exchange/certificate.py`. Those bids are the *proof*. A
+   detached site is held, but its bid counts in tests 1 and 2, and can block that end (see `renewals.py`).
 2. CLOSING keeps those prices, and only removes the imbalance: its requests anchor each site at its answer,
    and push it by its share. It ends when the vectors balance within the feeders' limits, and pass test 6.
 3. The search resumes if a site returns or is discarded, or if closing fails: by test 4 or 5, at the maximum
@@ -122,7 +123,9 @@ def evaluate_round(search: Search, answers: Answers, round_input: RoundInput) ->
     search = record_reversals(search, observation)
     is_step = _is_step(search, round_input, observation)
     search = _adapt_weights(search, previous, round_input, observation, is_step)
-    search = replace(search, consecutive_step_count=(search.consecutive_step_count + 1) * is_step)
+    search = replace(
+        search, consecutive_step_count=(search.consecutive_step_count + 1) * is_step, is_idle=False
+    )
     if is_step:
         step_count = search.step_count + round_input.may_close
         search = replace(search, step_count=step_count, step_round=round_input.round)
@@ -231,6 +234,10 @@ def _adapt_weights(
     exchange = adapt_exchange(search.exchange, observation, previous, previous.has_bid, is_adapted)
     if search.phase != Phase.SEARCHING:
         return replace(search, exchange=exchange)
+    if search.is_idle:
+        # All sites would seem rigid, so their steps would understate how they respond to the awaited one.
+        weights = replace(search.exchange.weights, is_rigid=exchange.weights.is_rigid)
+        return replace(search, exchange=replace(exchange, weights=weights))
     step_count = search.resumed_step_count + search.step_count
     exchange = replace(exchange, weights=damp_weights(search.exchange.weights, exchange.weights, step_count))
     return search.replace_rows(replace(search.rows, exchange=exchange).lower_standing_weights(observation))

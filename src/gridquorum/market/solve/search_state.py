@@ -5,7 +5,7 @@ from functools import cached_property
 from typing import Final
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
@@ -53,6 +53,10 @@ class RoundInput(Struct, frozen=True):
     # Whether the search may end. While it may not, its steps are not counted.
     may_close: bool
     is_past_deadline: bool
+    # The held sites whose last bids stand, and count in the certificate; see `renewals.py`.
+    detached_sites: tuple[int, ...] = ()
+    # Those that the search awaits while they have no bid, or an outdated one.
+    renewable_sites: tuple[int, ...] = ()
 
 
 class Proof(Struct, frozen=True):
@@ -84,6 +88,10 @@ class Evaluation(Struct, frozen=True):
     site_regrets: SiteRegrets | None = None
     # Whether the bids of the asked sites pass tests 1 to 3, but not together with the standing ones.
     needs_renewal: bool = False
+    # By detached site whose bid could change the result: as in `SiteRegrets`.
+    outdated_ranks: dict[int, int] = field(default_factory=dict)
+    # The detached sites whose answers are all that the search lacks.
+    blocking_sites: tuple[int, ...] = ()
     # By market and interval: the prices that return to their first values.
     is_reset: Mask | None = None
     # After a failed closing: the search before it, whose next requests are still due.
@@ -131,6 +139,8 @@ class Search(Struct, frozen=True, dict=True):
     # The imbalance that the exchange leaves; None until `price_reset.py` has been applied.
     slack_w: Int64Array | None = None
     proof: Proof | None = None
+    # Whether it had converged in the last round, and only waits for a held site.
+    is_idle: bool = False
     # The rest is set from `evaluate_round` until `open_round`.
     evaluation: Evaluation | None = None
     verdict: Verdict | None = None

@@ -9,7 +9,7 @@
 | -------- | -------------------------------------------- | ----------------------- | -------------- |
 | EXPECTED | Silent, but perhaps censored or reconnecting | Await it                | Cannot end     |
 | ACTIVE   | Has a recent bid                             | Await it while punctual | Counts its bid |
-| LAGGING  | Answers many rounds late                     | Await it while paced    | Counts its bid |
+| LAGGING  | Answers many rounds late                     | Await it by rule 5      | Counts its bid |
 | HELD     | Silent beyond its grace period               | Do not await it         | Ends without it|
 | EXCLUDED | Has broken the rules                         | Reject its bids         | Ends without it|
 
@@ -19,12 +19,14 @@
    long enough to change a relay and to remove a censor, so a leader cannot choose who is held. Only a new
    leader makes a HELD site EXPECTED again, if that site has bid in this solve or the last.
 3. A site is LAGGING once a bid of it is over MAX_STALE_ROUND_COUNT rounds late. That ends when it answers a
-   round in half of its latency, or when it has not been heard for LATE_BID_TIMEOUT_MS.
+   round in half of its latency, or when it has not been heard for LATE_BID_TIMEOUT_MS. It also ends with a
+   detached site's first bid, if that has taken no longer than a few rounds.
 4. An agent that stalls answers the newest round at once, so rule 3 misses it. A site *has stalled* once it
    returns from silence. It is then LAGGING whenever it has missed MAX_UNPACED_ROUND_COUNT rounds.
-5. A *paced* round awaits only the LAGGING sites, so it lasts until they answer, or for the longest window.
-   `attendance.py` decides in which stages of the budget rounds are paced. After the search, they are paced
-   only when a LAGGING site would otherwise fall silent. Its first bid is awaited in any stage.
+5. A LAGGING site is *pacing* or *detached*. A *paced* round awaits only the pacing sites, so it lasts until
+   they answer, or for the longest window. `attendance.py` decides which sites are pacing, and in which stages
+   of the budget. After the search, rounds are paced only when a pacing site would otherwise fall silent. Its
+   first bid is awaited in any stage. A detached site is awaited only while it blocks (see `renewals.py`).
 6. A LAGGING site whose answers the rounds do not need is *suspended*: HELD until they do, and then LAGGING.
 """
 
@@ -129,16 +131,22 @@ class SiteTracker(Struct, frozen=True, dict=True):
     # Of a LAGGING site: how long its answers take, and until when it is LAGGING without another.
     latencies_ms: Int64Array
     timeouts_ms: Int64Array
+    # The round of its latest renewal; see `renewals.py`.
+    renewal_rounds: Int64Array
     has_stalled: Mask
+    # Whether it is pacing whenever it is LAGGING.
+    is_pacing: Mask
     # When each round opened, from round 1 on.
     start_times_ms: tuple[int, ...]
-    # Of the latest rounds that did not just await a first bid.
+    # Of the latest rounds that did not just await a first bid or a renewal.
     durations_ms: tuple[int, ...] = (0,) * TIMED_ROUND_COUNT
     grace: Grace = Grace()
     # The last stage whose rounds are paced; None until pacing begins.
     paced_stage: Stage | None = None
     # See rule 6.
     suspended_sites: tuple[int, ...] = ()
+    # The detached sites whose answers are all that the search lacks.
+    blocking_sites: tuple[int, ...] = ()
 
     @classmethod
     def create(cls, was_present: Mask, is_excluded: Mask, time_ms: int) -> "SiteTracker":
@@ -146,7 +154,7 @@ class SiteTracker(Struct, frozen=True, dict=True):
         states = np.where(was_present, SiteState.EXPECTED, SiteState.HELD)
         states[is_excluded] = SiteState.EXCLUDED
         zeros = np.zeros(len(states), np.int64)
-        return cls(states, was_present, zeros + 1, *(zeros,) * 6, zeros > 0, (time_ms,))
+        return cls(states, was_present, zeros + 1, *(zeros,) * 7, zeros > 0, zeros > 0, (time_ms,))
 
     @property
     def round(self) -> int:
@@ -168,8 +176,17 @@ class SiteTracker(Struct, frozen=True, dict=True):
         return np.asarray(self.was_present | (self.heard_rounds > 0))
 
     @cached_property
-    def _lagging_sites(self) -> Int64Array:
-        return self.find_sites(SiteState.LAGGING).nonzero()[0]
+    def _pacing_sites(self) -> Int64Array:
+        return (self.find_sites(SiteState.LAGGING) & self.is_pacing).nonzero()[0]
+
+    @cached_property
+    def is_detached(self) -> Mask:
+        return self.find_sites(SiteState.LAGGING) & ~self.is_pacing
+
+    @property
+    def is_renewing(self) -> Mask:
+        """Whether a detached site has yet to answer its latest renewal."""
+        return self.is_detached & (self.heard_rounds < self.renewal_rounds)
 
     def find_sites(self, state: SiteState) -> Mask:
         is_in_state: Mask = self.states == state.value
@@ -180,21 +197,26 @@ class SiteTracker(Struct, frozen=True, dict=True):
 
     def find_first_open_round(self, time_ms: int) -> int:
         """Bids for the rounds from this one on count, however many rounds have closed since."""
-        return 1 + bisect_left(self.start_times_ms, time_ms - LATE_BID_TIMEOUT_MS)
+        timeout_ms = RETURN_TIMEOUT_MS if self.is_detached.any() else LATE_BID_TIMEOUT_MS
+        return 1 + bisect_left(self.start_times_ms, time_ms - timeout_ms)
 
     def list_slow_sites(self) -> tuple[int, ...]:
-        """Return the LAGGING sites, if they are large and one of them misses whole paced rounds."""
-        is_lagging = self.find_sites(SiteState.LAGGING)
-        is_slow = self.paced_stage == Stage.BALANCE and (self.latencies_ms[is_lagging] > MAX_WINDOW_MS).any()
-        return tuple(np.flatnonzero(is_lagging & is_slow).tolist())
+        """Return the pacing sites, if they are large and one of them misses whole paced rounds."""
+        is_slow = (self.latencies_ms[self._pacing_sites] > MAX_WINDOW_MS).any()
+        return tuple(self._pacing_sites.tolist()) if is_slow and self.paced_stage == Stage.BALANCE else ()
+
+    def measure_waits(self) -> Int64Array:
+        """Return by site for how many ms its renewal has been unanswered, or 0."""
+        start_times_ms = np.array(self.start_times_ms, np.int64)
+        return np.asarray((start_times_ms[-1] - start_times_ms[self.renewal_rounds - 1]) * self.is_renewing)
 
     def lacks_first_bid(self) -> bool:
-        """Whether a LAGGING site has yet to bid under its current terms."""
-        return 0 in self.arrival_rounds[self._lagging_sites].tolist()
+        """Whether a pacing site has yet to bid under its current terms."""
+        return 0 in self.arrival_rounds[self._pacing_sites].tolist()
 
     def has_lag(self, round_count: int) -> bool:
-        """Whether a LAGGING site has missed over `round_count` rounds."""
-        return bool(len(sites := self._lagging_sites) and (self.missed_counts[sites] > round_count).any())
+        """Whether a pacing site has missed over `round_count` rounds."""
+        return bool(len(sites := self._pacing_sites) and (self.missed_counts[sites] > round_count).any())
 
     def may_pace(self, stage: Stage) -> bool:
         return self.paced_stage is not None and stage <= self.paced_stage
@@ -207,10 +229,13 @@ class SiteTracker(Struct, frozen=True, dict=True):
     def find_awaited_sites(self, stage: Stage) -> Mask:
         """Return the sites whose bids the leader collects before it closes the open round."""
         is_asked = (self.skipped_rounds < self.round) & ~self.find_sites(SiteState.EXCLUDED)
-        if (is_awaited := is_asked & self.find_sites(SiteState.LAGGING)).any() and self.is_paced(stage):
+        is_awaited = self.find_sites(SiteState.LAGGING) & self.is_pacing & self.is_paced(stage)
+        is_awaited[list(self.blocking_sites)] = True
+        if (is_awaited := is_asked & is_awaited).any():
             return is_awaited
-        is_responsive = is_asked & self.find_responsive_sites()
+        is_responsive = is_asked & self.find_responsive_sites() & ~self.is_detached
         is_awaited = is_asked & (self.punctual_rounds >= max(self.round - PUNCTUAL_ROUND_COUNT, 1))
+        is_awaited &= ~self.is_detached
         # A punctual minority must not set a pace at which the majority is always late.
         if self.round % PROBATION_PERIOD == 0 or 2 * is_awaited.sum() <= is_responsive.sum():
             is_awaited = is_responsive
@@ -229,17 +254,37 @@ class SiteTracker(Struct, frozen=True, dict=True):
         is_expected = self.find_sites(SiteState.HELD) & self.is_present
         return replace(self, states=np.where(is_expected, SiteState.EXPECTED, self.states))
 
-    def await_sites(self, sites: Sequence[int], stage: Stage) -> "SiteTracker":
-        """Make `sites` LAGGING for RETURN_TIMEOUT_MS, and pace the rounds until the end of `stage`."""
+    def await_sites(self, sites: Sequence[int], latencies_ms: Sequence[int] = ()) -> "SiteTracker":
+        """Make `sites` LAGGING for RETURN_TIMEOUT_MS. `latencies_ms` has theirs, if they are known."""
+        known_ms = self.latencies_ms.copy()
+        known_ms[list(sites)] = latencies_ms or MIN_LATENCY_MS
         is_awaited = np.isin(np.arange(len(self.states)), sites) & ~self.find_sites(SiteState.EXCLUDED)
         return replace(
             self,
             states=np.where(is_awaited, SiteState.LAGGING, self.states),
             was_present=self.was_present | is_awaited,
-            latencies_ms=np.where(is_awaited, MIN_LATENCY_MS, self.latencies_ms),
+            latencies_ms=known_ms,
             timeouts_ms=np.where(is_awaited, self.start_times_ms[-1] + RETURN_TIMEOUT_MS, self.timeouts_ms),
             has_stalled=self.has_stalled | is_awaited,
-            paced_stage=stage,
+        )
+
+    def start_pacing(self, is_needed: Mask, stage: Stage) -> "SiteTracker":
+        """Pace the rounds for these sites until the end of `stage`. Quicker LAGGING ones add no delay."""
+        is_quicker = self.is_detached & (
+            self.latencies_ms <= self.latencies_ms.max(initial=0, where=is_needed)
+        )
+        return replace(
+            self,
+            is_pacing=self.is_pacing | is_needed | is_quicker,
+            paced_stage=max(stage, self.paced_stage or stage),
+        )
+
+    def start_renewals(self, is_renewed: Mask) -> "SiteTracker":
+        """The open round has a new request for these detached sites."""
+        return replace(
+            self,
+            renewal_rounds=np.where(is_renewed, self.round, self.renewal_rounds),
+            timeouts_ms=np.where(is_renewed, self.start_times_ms[-1] + RETURN_TIMEOUT_MS, self.timeouts_ms),
         )
 
     def suspend_sites(self, is_suspended: Mask) -> "SiteTracker":
@@ -276,6 +321,7 @@ class SiteTracker(Struct, frozen=True, dict=True):
             states=np.where(is_expected, SiteState.EXPECTED, self.states),
             terms_rounds=np.where(is_revised, self.round, self.terms_rounds),
             arrival_rounds=self.arrival_rounds * ~is_revised,
+            blocking_sites=(),
             skipped_rounds=np.where(is_revised, self.round - 1, self.skipped_rounds),
             timeouts_ms=np.where(is_lagging, self.start_times_ms[-1] + RETURN_TIMEOUT_MS, self.timeouts_ms),
         )
@@ -287,6 +333,9 @@ class SiteTracker(Struct, frozen=True, dict=True):
         timeouts_ms, has_stalled = self.timeouts_ms.copy(), self.has_stalled.copy()
         # With a fixed latency, a site quicker than all others could stay LAGGING, and make them late.
         missed_ms = max(time_ms - self.start_times_ms[-MAX_UNPACED_ROUND_COUNT:][0], MIN_LATENCY_MS)
+        duration_ms = time_ms - self.start_times_ms[-1]
+        is_timed = not (self.lacks_first_bid() or self.blocking_sites)
+        quick_ms = max(MAX_UNPACED_ROUND_COUNT * self.round_ms, duration_ms * is_timed)
         elapsed_ms = time_ms - np.array(self.start_times_ms, np.int64)[heard_rounds - 1]
         _update_sites(
             0,
@@ -294,12 +343,14 @@ class SiteTracker(Struct, frozen=True, dict=True):
             self.round,
             time_ms,
             missed_ms,
+            quick_ms,
             self.grace.is_active(time_ms, self.round),
             self.heard_rounds,
             heard_rounds,
             elapsed_ms,
             self.skipped_rounds,
             is_excluded,
+            self.is_detached,
             states,
             arrival_rounds,
             punctual_rounds,
@@ -307,7 +358,6 @@ class SiteTracker(Struct, frozen=True, dict=True):
             timeouts_ms,
             has_stalled,
         )
-        durations_ms = (*self.durations_ms[1:], time_ms - self.start_times_ms[-1])
         return replace(
             self,
             states=states,
@@ -318,7 +368,8 @@ class SiteTracker(Struct, frozen=True, dict=True):
             timeouts_ms=timeouts_ms,
             has_stalled=has_stalled,
             start_times_ms=(*self.start_times_ms, time_ms),
-            durations_ms=self.durations_ms if self.lacks_first_bid() else durations_ms,
+            durations_ms=(*self.durations_ms[1:], duration_ms) if is_timed else self.durations_ms,
+            blocking_sites=(),
         )
 
 
@@ -329,12 +380,14 @@ def _update_sites(
     number: int,
     time_ms: int,
     missed_ms: int,
+    quick_ms: int,
     is_in_grace: int,
     old_heard_rounds: RowValues,
     heard_rounds: RowValues,
     elapsed_ms: RowValues,
     skipped_rounds: RowValues,
     is_excluded: RowMask,
+    is_detached: RowMask,
     states: NewRowValues,
     arrival_rounds: NewRowValues,
     punctual_rounds: NewRowValues,
@@ -346,25 +399,28 @@ def _update_sites(
     for site in range(start, stop):
         missed_count = number - 1 - max(arrival_rounds[site], skipped_rounds[site])
         has_answered, is_punctual = heard_rounds[site] > old_heard_rounds[site], heard_rounds[site] == number
+        is_first = has_answered and old_heard_rounds[site] == 0
         is_skipped = skipped_rounds[site] == number and arrival_rounds[site] > 0
         if has_answered or is_skipped:
             arrival_rounds[site] = number
         if is_punctual or is_skipped:
             punctual_rounds[site] = number
         if has_answered:
-            timeouts_ms[site] = time_ms + LATE_BID_TIMEOUT_MS
+            # A bid for an earlier request does not shorten the time for a renewal.
+            timeouts_ms[site] = max(timeouts_ms[site] * is_detached[site], time_ms + LATE_BID_TIMEOUT_MS)
 
         was_lagging = states[site] == _LAGGING
         is_late = has_answered and number - heard_rounds[site] > MAX_STALE_ROUND_COUNT
-        is_late = is_late and elapsed_ms[site] <= LATE_BID_TIMEOUT_MS
+        is_late = is_late and elapsed_ms[site] <= RETURN_TIMEOUT_MS
         is_stalling = has_stalled[site] and not has_answered and missed_count + 1 >= MAX_UNPACED_ROUND_COUNT
         if is_stalling and not was_lagging:
             latencies_ms[site] = missed_ms
         if has_answered and not is_punctual:
             latencies_ms[site] = elapsed_ms[site]
-        has_recovered = (is_punctual and 2 * elapsed_ms[site] < latencies_ms[site]) or time_ms > timeouts_ms[
-            site
-        ]
+        has_recovered = is_punctual and 2 * elapsed_ms[site] < latencies_ms[site]
+        # No round has awaited it, so it may be as quick as the others without being punctual.
+        has_recovered |= is_detached[site] and is_first and elapsed_ms[site] <= quick_ms
+        has_recovered |= time_ms > timeouts_ms[site]
         has_stalled[site] |= has_answered and missed_count > MAX_STALE_ROUND_COUNT
 
         if is_excluded[site]:

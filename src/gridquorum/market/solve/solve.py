@@ -175,6 +175,8 @@ class Solve(Struct, frozen=True, dict=True):
     # As in `State`, and the deniers of the plan before this solve; see `deniers.py`.
     missing_sites: dict[int, MissingSite] = field(default_factory=dict)
     earlier_deniers: tuple[int, ...] = ()
+    # By detached site: the rank of the outdated bid that its latest renewal is to replace.
+    renewed_ranks: dict[int, int] = field(default_factory=dict)
 
     @property
     def site_count(self) -> int:
@@ -280,6 +282,13 @@ class Solve(Struct, frozen=True, dict=True):
         )
 
     @property
+    def may_be_censored(self) -> bool:
+        """A leader can make a site seem slow, so a detached one has its grace period's rounds for a bid."""
+        tracker = self.tracker
+        has_rounds = self.round < tracker.grace.end_round and self.is_in_grace
+        return has_rounds and bool((tracker.is_detached & (tracker.arrival_rounds == 0)).any())
+
+    @property
     def may_end(self) -> bool:
         bids = self.bids
         # A site whose bounds are 0, such as one that has left, has no other answer than its held vector.
@@ -289,6 +298,7 @@ class Solve(Struct, frozen=True, dict=True):
         is_renewing = is_expired & (self.round - self.tracker.skipped_rounds <= MAX_STALE_ROUND_COUNT)
         return not (
             self.is_waiting
+            or self.may_be_censored
             or ((may_return | is_renewing) & ~(bids.is_contained | self.is_shared_limit)).any()
         )
 

@@ -122,4 +122,5 @@ def _build_outcome(state: State, findings: Findings, published: FlagPublication,
         capped_prices=findings.capped_prices,
         final_day=state.settlement.final_bills.reference,
         applied_invoice_records=tuple(findings.applied_invoice_records),
+        is_solve_deferred=state.is_solve_deferred,
     )

@@ -6,4 +6,4 @@ from gridquorum.market.migration.copying import Fields, copy_record
 
 
 def migrate_state_fields(old: layout_4.State) -> Fields:
-    return {"schedule": old.schedule and copy_record(old.schedule, Schedule)}
+    return {"schedule": old.schedule and copy_record(old.schedule, Schedule), "site_latencies_ms": {}}

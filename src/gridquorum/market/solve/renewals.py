@@ -1,0 +1,159 @@
+"""The second clock of a solve: the exchange with its *detached* sites, the LAGGING ones that set no pace.
+
+The other sites search at full speed around a detached site's last bid, which counts in the certificate like
+any other. The site is awaited only while that bid is *outdated* (see `certificate.find_outdated_bids`).
+
+1. Each round repeats the site's request in terms of the new prices. So all of its bids that are under way
+   have the same vector, and the leader's choice among them changes nothing.
+2. Once the others have converged, an outdated bid *blocks* the search, as does a missing one. Its site gets a
+   *renewal*: a request at those prices, with the step by which the others would respond to it. One answer
+   to that is nearly optimal. Rounds await only the blocking sites.
+3. A site whose renewal has left much of its regret moves the prices itself. It needs the whole exchange, and
+   becomes pacing (see `attendance.py`).
+4. Only a repeat or a first solve is blocked by a site that takes longer than a grace period. Any other solve
+   publishes at once, with that site's outdated bid as a denier, or without a bid as for a HELD site. A repeat
+   then follows even a certified plan, so that the site gets a row which it has signed.
+5. A solve begins with the detached sites of the last one, until they answer quickly or have timed out.
+
+journal/waiting-for-sites.md has the evidence for the constants.
+"""
+
+from collections.abc import Collection, Sequence
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.core.arrays import Mask, find_rows, replace_rows
+from gridquorum.market.exchange.certificate import find_wide_sites
+from gridquorum.market.exchange.renewal_steps import compute_renewal_steps, move_references
+from gridquorum.market.exchange.update import Requests
+from gridquorum.market.membership.declarations import SiteDeclarations
+from gridquorum.market.solve.budget import Stage
+from gridquorum.market.solve.search_state import Search
+from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS, SiteState
+from gridquorum.market.solve.solve import Solve
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.steps import StepBits
+from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+
+# A site becomes pacing unless each renewal divides the rank of its regret by this.
+MIN_PROGRESS_FACTOR: Final = 2
+# Of a site that has only asked for solves. No bid is accepted so late.
+UNMEASURED_LATENCY_MS: Final = INTERVAL_MS
+# Between the starts of two repeats that await such a site.
+MEASUREMENT_SPACING_MS: Final = 6 * RETURN_TIMEOUT_MS
+
+
+def find_renewable_sites(solve: Solve, parameters: MarketParameters) -> Mask:
+    """Return the detached sites that may block the search: rule 4."""
+    tracker = solve.tracker
+    if solve.task.is_repeat or solve.is_cold or not tracker.is_detached.any():
+        return tracker.is_detached
+    is_due = (tracker.measure_waits() <= parameters.grace_ms) | solve.is_in_grace
+    return np.asarray(tracker.is_detached & is_due & (tracker.latencies_ms <= parameters.grace_ms))
+
+
+def find_unsettled_sites(solve: Solve) -> Mask:
+    """Return the sites of rule 3 after an evaluated round."""
+    evaluation, old_ranks = solve.search.get_evaluation(), solve.renewed_ranks
+    sites = tuple(
+        site
+        for site in old_ranks.keys() & evaluation.outdated_ranks.keys() & set(evaluation.blocking_sites)
+        if MIN_PROGRESS_FACTOR * evaluation.outdated_ranks[site] >= old_ranks[site]
+    )
+    return _create_mask(solve, sites) & ~solve.tracker.is_renewing
+
+
+def start_detached_sites(solve: Solve) -> Solve:
+    """Give the detached sites a renewal in the open round, which is the first of its search."""
+    if not (is_detached := solve.tracker.is_detached).any():
+        return solve
+    # A first solve's prices are only a guess.
+    search = solve.search if solve.is_cold else _renew_rows(solve.search, is_detached, is_detached)
+    return replace(solve, search=search, tracker=solve.tracker.start_renewals(is_detached))
+
+
+def renew_requests(solve: Solve, opened: Search) -> Solve:
+    """Apply rules 1 and 2. `opened` is the result of `open_round` for the evaluated search of `solve`."""
+    tracker, evaluation = solve.tracker, solve.search.get_evaluation()
+    sites = np.flatnonzero(_create_mask(solve, evaluation.input.detached_sites) & tracker.is_detached)
+    if not len(sites):
+        return solve.replace_search(opened)
+    old = solve.exchange.requests.select(find_rows(solve.search.sites, sites))
+    rows = find_rows(opened.sites, sites)
+    opened = _replace_requests(opened, rows, move_references(old, opened.exchange, rows), old.step_bits)
+    # A search's first request has old prices, so the next one does not wait for its answer.
+    is_idle = ~tracker.is_renewing | (tracker.renewal_rounds <= solve.search.first_round)
+    if (is_due := _create_mask(solve, evaluation.blocking_sites) & is_idle).any():
+        opened = _renew_rows(opened, is_due, evaluation.input.is_held)
+        ranks = {site: rank for site, rank in evaluation.outdated_ranks.items() if is_due[site]}
+        solve, tracker = (
+            replace(solve, renewed_ranks=solve.renewed_ranks | ranks),
+            tracker.start_renewals(is_due),
+        )
+    tracker = replace(tracker, blocking_sites=evaluation.blocking_sites)
+    return replace(solve.replace_search(opened), tracker=tracker)
+
+
+def lacks_slow_answers(solve: Solve, slow_sites: Collection[int], deniers: Collection[int]) -> bool:
+    """Whether rule 4 demands a repeat of the published `solve`."""
+    rounds = solve.bids.answered_rounds
+    return not solve.task.is_repeat and any(site in deniers or not rounds[site] for site in slow_sites)
+
+
+def is_awaited_in_vain(solve: Solve, site: int) -> bool:
+    """Whether the ended `solve` has waited for the silent `site` until its timeout."""
+    tracker = solve.tracker
+    # Only a bid or `await_sites` sets a timeout.
+    was_awaited = site in solve.task.awaited_sites or (
+        tracker.timeouts_ms[site] and not tracker.heard_rounds[site]
+    )
+    return bool(was_awaited and not tracker.is_detached[site])
+
+
+def list_latencies(
+    solve: Solve, standings: Sequence[SiteDeclarations], parameters: MarketParameters
+) -> dict[int, int]:
+    """Apply rule 5 to the ended `solve`. Return the latencies in ms by site."""
+    tracker, start_ms = solve.tracker, solve.task.budget.start_ms
+    latencies_ms = np.maximum(tracker.latencies_ms, tracker.measure_waits())
+    is_small = tracker.find_sites(SiteState.LAGGING) & (
+        tracker.is_detached | (tracker.paced_stage == Stage.SEARCH)
+    )
+    by_site = {site: int(latencies_ms[site]) for site in np.flatnonzero(is_small).tolist()}
+    # A site that asks for a solve and then misses its grace period is running, but slow.
+    is_unheard = tracker.find_sites(SiteState.HELD) & tracker.was_present & (tracker.heard_rounds == 0)
+    # The solve that a wide one asks for is urgent, and awaits it if it is a denier.
+    is_narrow = (solve.bids.max_width_w > 0) & ~find_wide_sites(solve.bids.bounds_w.sum(2)).any(1)
+    for site in np.flatnonzero(is_unheard & is_narrow).tolist():
+        has_asked = standings[site].has_recent_request(start_ms, parameters.solve_timeout_ms)
+        if has_asked and solve.may_await(site) and not is_awaited_in_vain(solve, site):
+            by_site[site] = UNMEASURED_LATENCY_MS
+    return dict(sorted(by_site.items()))
+
+
+def _create_mask(solve: Solve, sites: tuple[int, ...]) -> Mask:
+    is_selected = np.zeros(solve.site_count, np.bool_)
+    is_selected[list(sites)] = True
+    return is_selected
+
+
+def _renew_rows(search: Search, is_renewed: Mask, is_held: Mask) -> Search:
+    """The masks are by site."""
+    is_renewed_row = is_renewed[search.sites]
+    step_bits = compute_renewal_steps(search.exchange, is_renewed_row, is_held[search.sites])
+    rows = np.flatnonzero(is_renewed_row)
+    return _replace_requests(search, rows, search.answers.power_w[rows], step_bits)
+
+
+def _replace_requests(
+    search: Search, rows: Int64Array, reference_w: Int64Array, step_bits: StepBits
+) -> Search:
+    old = search.exchange.requests
+    requests = Requests(
+        old.zone_prices,
+        replace_rows(old.reference_w, rows, reference_w),
+        replace_rows(old.step_bits, rows, step_bits),
+    )
+    return replace(search, exchange=replace(search.exchange, requests=requests))

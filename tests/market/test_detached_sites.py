@@ -1,0 +1,188 @@
+"""Small slow sites are awaited only while they matter. Neither they nor a leader gain by that."""
+
+import numpy as np
+import pytest
+
+from gridquorum import market
+from gridquorum.market.solve.site_tracker import (
+    MAX_WINDOW_MS,
+    MIN_GRACE_ROUND_COUNT,
+    RETURN_TIMEOUT_MS,
+)
+from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
+from tests.market.district import ROUND_MS, District
+from tests.market.test_solve import compute_clearing_prices
+from tests.market.trades import sum_trades
+
+SITE_COUNT = 24
+SLOW_SITE = 3
+
+
+class DelayedDistrict(District):
+    """A round that awaits only delayed sites lasts until their bids arrive, or for the longest window."""
+
+    def __init__(self, seed=0):
+        super().__init__(SITE_COUNT)
+        self.random = np.random.default_rng(seed)
+        self.delays_ms, self.queue = {}, []
+        # Of the published plans: the time since the trigger, and the plan.
+        self.plans, self.trigger_ms, self.paced_round_count = [], 0, 0
+        self.run_solve()
+        self.commit()
+
+    def change_demand(self, sites, change_w):
+        """Site 0 asks for the solve."""
+        self.demand_w[sites] += change_w
+        self.plans, self.trigger_ms, self.paced_round_count = [], self.time_ms, 0
+        self.request_solve(0)
+
+    def close_round(self, omitted_sites=(), elapsed_ms=ROUND_MS):
+        for bid in self.create_bids(omitted_sites):
+            self.queue.append((self.time_ms + self.delays_ms.get(bid.payload.site, 0), bid))
+        if (awaited_sites := market.get_open_round(self.state).awaited_sites) <= self.delays_ms.keys():
+            elapsed_ms = min(max(map(self.delays_ms.get, awaited_sites)), MAX_WINDOW_MS)
+            self.paced_round_count += 1
+        end_ms = self.time_ms + elapsed_ms
+        bids = [bid for due_ms, bid in self.queue if due_ms <= end_ms]
+        self.queue = [item for item in self.queue if item[0] > end_ms]
+        if (end := self.commit(bids, elapsed_ms).solve_end) is not None:
+            assert end.failure is None
+            self.plans.append((self.time_ms - self.trigger_ms, self.state.schedule.plan))
+        assert self.outcome.flags == ()
+
+    def run_until_idle(self, close_round=None):
+        """Run the open solve and its repeats."""
+        while self.state.solve or self.state.is_repeat_due or self.state.is_solve_requested:
+            self.open_solve()
+            (close_round or self.close_round)()
+        self.commit()
+
+    def slow_down(self, delay_ms):
+        """The solves learn of the delay as they do from an agent, which asks for one while it is held."""
+        self.delays_ms[SLOW_SITE] = delay_ms
+        self.change_demand([], 0)
+        self.run_until_idle()
+        if not self.state.schedule.plan.rounds[SLOW_SITE]:
+            self.request_solve(SLOW_SITE)
+            self.run_until_idle()
+        assert SLOW_SITE in self.state.site_latencies_ms
+
+    def measure_price_error(self, plan):
+        return np.abs(plan.prices / PRICE_SCALE - compute_clearing_prices(self)).max()
+
+    def compute_costs(self):
+        """Return by site the cost of its row and of its trades, in currency."""
+        shortfall_w = self.demand_w - self.state.schedule.plan.power_w
+        hours = INTERVAL_MS / 3_600_000
+        return (shortfall_w**2 / (2 * self.slope_w)).sum((1, 2)) * hours / 1000 + sum_trades(self)
+
+
+@pytest.mark.parametrize("delay_ms", [500, 1800, 3000, 6000])
+def test_slow_site_costs_at_most_twice_the_healthy_time_and_one_answer(delay_ms):
+    healthy, district = DelayedDistrict(), DelayedDistrict()
+    district.slow_down(delay_ms)
+    for item in (healthy, district):
+        item.change_demand(slice(None), 30_000)
+        item.run_until_idle()
+    ((healthy_ms, _),), (end_ms, plan) = healthy.plans, district.plans[-1]
+    assert plan.is_certified and plan.rounds.all()
+    assert district.measure_price_error(plan) < 0.002
+    assert end_ms <= 2 * (healthy_ms + delay_ms) + MIN_GRACE_ROUND_COUNT * ROUND_MS
+
+
+@pytest.mark.parametrize("delay_ms", [3000, 6000])
+def test_first_plan_does_not_wait_for_a_site_that_takes_longer_than_a_grace_period(delay_ms):
+    district = DelayedDistrict()
+    district.slow_down(delay_ms)
+    old_row_w = district.state.schedule.plan.power_w[SLOW_SITE]
+    district.change_demand(slice(None), 100_000)
+    district.run_until_idle()
+    (first_ms, first), (_, last) = district.plans
+    assert first_ms < 2000
+    assert (first.power_w[SLOW_SITE] == old_row_w).all()
+    assert (first.is_certified, first.deniers) == (False, (SLOW_SITE,))
+    assert last.is_certified and last.rounds.all()
+
+
+def test_bid_that_still_passes_the_certificate_is_not_renewed():
+    district = DelayedDistrict()
+    district.slow_down(1500)
+    district.change_demand([], 0)
+    district.close_round()
+    district.delays_ms[SLOW_SITE] = RETURN_TIMEOUT_MS
+    district.run_until_idle()
+    ((_, plan),) = district.plans
+    assert plan.is_certified and plan.rounds[SLOW_SITE] == 1
+
+
+def test_repeated_requests_get_the_same_vector_at_any_prices():
+    district = DelayedDistrict()
+    district.slow_down(6000)
+    district.change_demand(slice(None), 100_000)
+    vectors_w = []
+    while not district.plans:
+        vectors_w.append(district.compute_answer(SLOW_SITE))
+        district.close_round()
+    assert len(vectors_w) > 4
+    assert np.ptp(vectors_w, 0).max() <= 3
+
+
+def test_site_is_detached_until_it_is_quick_again():
+    district = DelayedDistrict()
+    district.slow_down(3000)
+    district.delays_ms.clear()
+    district.change_demand(slice(None), 30_000)
+    district.run_until_idle()
+    ((_, plan),) = district.plans
+    assert plan.is_certified and plan.rounds.all() and district.state.site_latencies_ms == {}
+
+
+def test_slow_site_that_only_asks_for_solves_is_awaited_once():
+    district = DelayedDistrict()
+    district.slow_down(3000)
+    district.delays_ms[SLOW_SITE], counts = INTERVAL_MS, []
+    for _ in range(3):
+        district.paced_round_count = 0
+        district.request_solve(SLOW_SITE)
+        district.run_until_idle()
+        counts.append(district.paced_round_count)
+    assert counts[0] <= RETURN_TIMEOUT_MS // MAX_WINDOW_MS + 1 and counts[1:] == [0, 0]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_leader_cannot_shape_the_prices_by_choosing_who_is_heard(seed):
+    """It has made a site seem slow. It omits others too, and skips time, for as long as a censor can lead."""
+    district = DelayedDistrict(seed)
+    random = district.random
+    district.slow_down(int(random.choice([600, 1500, 4000])))
+    district.delays_ms.clear()
+    victims = [SLOW_SITE, *random.choice(SITE_COUNT, seed % 4).tolist()]
+    district.change_demand(victims, random.choice([-1, 1]) * 150_000)
+    first_rounds = random.integers(1, 4, len(victims))
+    jump_round = random.integers(1, MIN_GRACE_ROUND_COUNT)
+
+    def close_round():
+        number = district.outcome.open_solve.round
+        is_omitted = (first_rounds <= number) & (number < MIN_GRACE_ROUND_COUNT)
+        elapsed_ms = 2 * MAX_CLOCK_SKEW_MS if number == jump_round else ROUND_MS
+        district.close_round(np.array(victims)[is_omitted].tolist(), elapsed_ms)
+
+    district.run_until_idle(close_round)
+    assert district.plans[-1][1].is_certified
+    for _, plan in district.plans:
+        assert plan.rounds.all()
+        assert not plan.is_certified or district.measure_price_error(plan) < 0.002
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_site_gains_nothing_by_being_slow(seed):
+    punctual, district = DelayedDistrict(), DelayedDistrict(seed)
+    district.slow_down(int(district.random.uniform(400, 7000)))
+    changes_w = district.random.uniform(-1, 1, (SITE_COUNT, 1, 1)) * 60_000 + (-1) ** seed * 10_000 * seed
+    for item in (punctual, district):
+        item.change_demand(slice(None), changes_w)
+        item.run_until_idle()
+    # The certificate's bound for what all sites together could gain.
+    tolerance = np.abs(sum_trades(punctual)).sum() / 2 / 1024
+    assert district.compute_costs()[SLOW_SITE] >= punctual.compute_costs()[SLOW_SITE] - tolerance
