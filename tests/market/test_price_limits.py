@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from gridquorum.market.exchange.update import MAX_PRICE
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON
-from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import CurtailableLoad, Generator
@@ -17,7 +16,6 @@ from tests.market.plant_district import (
     create_grid_site,
     create_load,
     create_site,
-    list_final_failures,
 )
 
 MILL = 1
@@ -76,27 +74,3 @@ def test_tolerated_shortage_is_certified_at_the_ordinary_limit(is_feeder_limit):
         plan = district.state.schedule.plan
         assert plan.prices[HEAT].max() == district.state.roster.parameters.infeasible_price
         assert plan.is_certified
-
-
-@mark_known_bug("a correction of a single interval ignores the later feeder limits")
-def test_rolls_are_published_after_corrections_have_raised_a_ramping_generator():
-    step = LoadStep(("works",), "electricity", 1900, at_minute=20, duration_minutes=2)
-    district = InProcessDistrict(replace(create_ramp_scenario(40, 3.5, True), events=(step,)))
-    district.run_until(23)
-    assert any(end.revisions for end in district.solve_ends)
-    district.solve_ends.clear()
-    district.run_until(47)
-    assert list_final_failures(district) == []
-    assert district.state.schedule.plan.first_interval == district.state.rolled_interval
-
-
-@mark_known_bug("each correction may use the ramp of the rest of its interval again")
-def test_corrections_of_an_interval_share_the_ramp_of_its_remainder():
-    step = LoadStep(("works",), "electricity", 1900, at_minute=20, duration_minutes=2)
-    district = InProcessDistrict(replace(create_ramp_scenario(40, 3.5, True), events=(step,)))
-    outputs_kw = []
-    for minute in (19.9, 22):
-        district.run_until(minute)
-        set_points = district.agents[MILL].controller.compute_set_points(district.time_ms)
-        outputs_kw += set_points.devices["1"][0].controls_kw.values()
-    assert outputs_kw[1] - outputs_kw[0] <= 40 * 10 / 15

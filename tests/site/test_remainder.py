@@ -69,5 +69,8 @@ def test_generator_ramps_no_faster_within_an_interval():
     site = Site(GENERATOR, FREEZER, prices=np.zeros(HORIZON))
     correct(site, 21)
     assert site.list_set_points("generator")[:2] == pytest.approx([30, 80], abs=0.1)
-    correct(site, 21.5)
-    assert site.list_set_points("generator")[0] == pytest.approx(50, abs=0.1)
+    # The first correction has used the ramp of the whole remainder.
+    for minute in (21.5, 25):
+        correct(site, minute)
+        assert site.list_set_points("generator")[0] == pytest.approx(30, abs=0.1)
+        site.restart()

@@ -16,5 +16,13 @@ class RunState(msgspec.Struct, frozen=True):
     has_begun: bool = False
 
 
+class RampProgress(msgspec.Struct, frozen=True):
+    """The output that a generator's ramp has reached when `fraction` of `interval` remains."""
+
+    interval: int
+    fraction: float
+    output_kw: float
+
+
 State = float | RunState | None
 """A float is stored kWh, degrees Celsius, the last output in kW or a window's delivered kWh."""

@@ -338,6 +338,8 @@ class SiteCorrection(Record, frozen=True):
     expected_w: tuple[int, int]
     # If so, the bid is 0 in the later intervals, and the site's row in force stays there.
     is_single_interval: bool = False
+    # Then also: two power vectors, of the lowest and the highest draw that keep the later intervals' limits.
+    later_bounds_w: tuple[bytes, bytes] | None = None
 
 
 class Request(Record, frozen=True):

@@ -177,7 +177,7 @@ class SimulatedCore(AgentCore):
                     else {}
                 ),
             }
-            for index, (model, state, outage_length, controls_kw) in enumerate(start[1])
+            for index, (model, state, outage_length, controls_kw, _) in enumerate(start[1])
         ]
 
     def sign_bid(self, solve: OpenSolve, power_w: Int64Array) -> list[Entry]:

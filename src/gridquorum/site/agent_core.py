@@ -490,6 +490,9 @@ class AgentCore:
             if correction.is_single_interval:
                 row_w = np.zeros(VECTOR_SHAPE, np.int64) if scheduled_w is None else scheduled_w
                 remainder = remainder._replace(later_terms=(row_w, request.decode_prices(header.outcome)))
+            if correction.later_bounds_w is not None:
+                bounds_w = np.stack([decode_power_vector(item) for item in correction.later_bounds_w])
+                remainder = remainder._replace(later_bounds_w=bounds_w)
         self.planner.ramp_excesses_w = solve.ramp_excesses_w
         return self.planner.create_problem(
             solve.first_interval, shift_signs, scheduled_w, limits_w, margins_w, remainder

@@ -20,6 +20,7 @@ from gridquorum.protocol.units import (
     FloatArray,
     Int64Array,
 )
+from gridquorum.site.correction_ramps import get_ramp_kw, limit_to_later_room, limit_to_progress, project_ramp
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.ev_fleet import EvFleetModel
 from gridquorum.site.devices.model import Pattern, PlanContext
@@ -46,7 +47,7 @@ from gridquorum.site.rounding import (
     solve_nearest,
 )
 from gridquorum.site.solver.program import create_durations
-from gridquorum.site.specification import Chp, Device, Generator, Grid, SiteSpecification
+from gridquorum.site.specification import Device, Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline
 
 __all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "get_max_price", "measure_row_error", "rotate_profile"]
@@ -150,11 +151,7 @@ class SitePlanner:
         rescheduling = None
         if self.has_grid and shift_signs is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shift_signs, scheduled_w)
-        has_ramp = any(
-            isinstance(device, Generator | Chp) and device.ramp_kw is not None
-            for device in self.specification.devices
-        )
-        is_ramp_relaxed = any(self.ramp_excesses_w) and has_ramp and remainder is None
+        is_ramp_relaxed = any(self.ramp_excesses_w) and self._has_ramp and remainder is None
         if rescheduling is None and margins_w is None and remainder is None and not is_ramp_relaxed:
             return self._reuse_problem(first_interval)
         return self._build_problem(
@@ -437,7 +434,7 @@ class SitePlanner:
         if remainder is None:
             devices = self._list_devices(first_interval, fraction)
         else:
-            devices = self._list_corrected_devices(first_interval, remainder.fraction)
+            devices = self._list_corrected_devices(first_interval, remainder)
         problem = LocalProblem(
             self.specification, context, devices, rescheduling, trading_limits_w, remainder
         )
@@ -473,11 +470,11 @@ class SitePlanner:
             for device, state in zip(devices, states, strict=True)
         ]
 
-    def _list_corrected_devices(self, interval: int, fraction: float) -> list[DeviceInput]:
+    def _list_corrected_devices(self, interval: int, remainder: Remainder) -> list[DeviceInput]:
         """A correction also starts from the set-points in force."""
-        interval = self._limit_interval(interval)
+        interval, fraction = self._limit_interval(interval), remainder.fraction
         devices = self._advance_devices(self._list_projected_devices(interval, fraction), interval, fraction)
-        return [
+        devices = [
             self.apply_exceptions(
                 index,
                 device._replace(controls_kw=timeline.get_controls(self.forecast, interval)),
@@ -486,6 +483,23 @@ class SitePlanner:
             )
             for index, (device, timeline) in enumerate(zip(devices, self.timelines, strict=True))
         ]
+        if not self._has_ramp:
+            return devices
+        devices = [
+            limit_to_progress(device, project_ramp(device, timeline.ramp_progress, interval, fraction))
+            for device, timeline in zip(devices, self.timelines, strict=True)
+        ]
+        if remainder.later_bounds_w is None:
+            return devices
+        draw_w = self.compute_draw_w(interval)[:, :HORIZON]
+        lower_w, upper_w = remainder.later_bounds_w[..., : draw_w.shape[1]]
+        room_kw = np.stack((upper_w - draw_w, draw_w - lower_w)) / W_PER_KW
+        planned_kw = self.list_controls(range(interval, interval + draw_w.shape[1]))
+        return limit_to_later_room(devices, self.forecast, interval, planned_kw, room_kw)
+
+    @property
+    def _has_ramp(self) -> bool:
+        return any(get_ramp_kw(device) is not None for device in self.specification.devices)
 
     def _limit_interval(self, interval: int) -> int:
         """A ledger that is ahead of the site's clock can ask for a plan any number of days later."""
@@ -520,13 +534,16 @@ class SitePlanner:
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction
-        list_devices = self._list_devices if plan.problem.remainder is None else self._list_corrected_devices
+        if (remainder := plan.problem.remainder) is None:
+            devices = self._list_devices(first_interval, fraction)
+        else:
+            devices = self._list_corrected_devices(first_interval, remainder)
         # A measurement or an outage may have come since the problem was built.
         for timeline, controls_kw, frozen, current in zip(
             self.timelines,
             plan.get_controls(),
             plan.problem.devices,
-            list_devices(first_interval, fraction),
+            devices,
             strict=True,
         ):
             # The set-points so far are about to be replaced, so their effect is recorded.
@@ -535,6 +552,10 @@ class SitePlanner:
             )
             if state is not None:
                 timeline.record_state(first_interval, state, 1 - fraction)
+            if remainder is not None:
+                timeline.ramp_progress = project_ramp(
+                    current, timeline.ramp_progress, first_interval, fraction
+                )
             is_overridden = frozen.outage_length and not timeline.is_out_of_service(first_interval)
             if is_left_out := bool(plan.problem.remainder is not None and is_overridden):
                 # The correction left the device out. Its override may end before the interval does.

@@ -72,6 +72,8 @@ class DeviceInput(NamedTuple):
     outage_length: int
     # Its set-points in force, if the plan's first interval has begun.
     controls_kw: Sequence[float] = ()
+    # In a correction: a generator's lowest and highest first output; see `correction_ramps.py`.
+    ramp_range_kw: tuple[float, float] = (-np.inf, np.inf)
 
 
 class Remainder(NamedTuple):
@@ -84,6 +86,8 @@ class Remainder(NamedTuple):
     later_terms: tuple[Int64Array, Int64Array] | None = None
     # By market: a first value that the ledger accepts even beyond the trading limits.
     allowed_w: Sequence[int] = (0,) * MARKET_COUNT
+    # In a single-interval correction: the lowest and the highest draw that keep the later intervals' limits.
+    later_bounds_w: Int64Array | None = None
 
 
 class Rescheduling(NamedTuple):
@@ -262,7 +266,10 @@ class LocalProblem:
         """Return the context with which the device at `index` was added."""
         device = self.devices[index]
         return replace(
-            self._get_inputs()[0], outage_length=device.outage_length, controls_kw=device.controls_kw
+            self._get_inputs()[0],
+            outage_length=device.outage_length,
+            controls_kw=device.controls_kw,
+            ramp_range_kw=device.ramp_range_kw,
         )
 
     def has_new_violation(self, other: "LocalProblem") -> bool:
@@ -389,7 +396,7 @@ class LocalProblem:
         terms: list[list[Term]] = [[] for _ in MARKETS]
         self._grid_variables: list[int] = []
         for device_index, device in enumerate(devices):
-            model, state, outage_length, context.controls_kw = device
+            model, state, outage_length, context.controls_kw, context.ramp_range_kw = device
             if outage_length == HORIZON:
                 self.controls.append([np.zeros(HORIZON)] * len(model.control_names))
                 continue
@@ -494,7 +501,7 @@ def _add_rescheduling_cost(
     """Charge a grid connection for leaving its row in force, so that other sites repay the drift."""
     costs = [
         _compute_rescheduling_costs(context, model.device, rescheduling)
-        for model, _, outage_length, _ in devices
+        for model, _, outage_length, *_ in devices
         if outage_length < HORIZON and isinstance(model.device, Grid)
     ]
     if not costs or not rescheduling.mask.any():

@@ -4,7 +4,7 @@ import sys
 
 import numpy as np
 
-from gridquorum.common.device_state import State
+from gridquorum.common.device_state import RampProgress, State
 from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.devices.model import DeviceModel
 from gridquorum.site.devices.switchable import SwitchableModel, require_run_state
@@ -29,6 +29,8 @@ class DeviceTimeline:
         self._planned_kw: FloatArray = np.empty((len(model.control_names), 0))
         # Those in which the plan is below the forecast that it was made from.
         self.curtailed_intervals: list[int] = []
+        # A generator's, at the start of the last correction.
+        self.ramp_progress: RampProgress | None = None
         self._outages: list[range] = []
         # The state in each interval for which it is known; later states are projected.
         self._states: dict[int, State] = {first_interval: model.get_initial_state()}

@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.balancing.corrections import plan_correction
+from gridquorum.market.balancing.later_bounds import compute_later_bounds
 from gridquorum.market.balancing.limits import list_limits
 from gridquorum.market.balancing.margins import compute_margins
 from gridquorum.market.core.arrays import Mask, stack_bounds
@@ -58,7 +59,11 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
     correction, warm_start = None, task.staging.relaxed_search or task.search or state.warm_start
     if task.staging.repair is not None and warm_start is not None:
         warm_start = create_probe(topology.tree, task.staging.repair, warm_start)
+    later_bounds_w = None
     if task.correction is not None:
+        if task.correction.is_single_interval:
+            positions = state.settlement.positions
+            later_bounds_w = compute_later_bounds(topology, positions, task.first_interval, margins, bounds_w)
         correction, margins, first_shift_w = plan_correction(
             state.balancing_input,
             task.correction,
@@ -101,6 +106,7 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
             margins_w,
             correction,
             encode_stages(topology.tree, task.staging),
+            later_bounds_w,
         ),
         margins=margins,
         correction=correction,

@@ -17,7 +17,7 @@ from gridquorum.protocol.column_encoding import (
     hash_level,
     join_columns,
 )
-from gridquorum.protocol.encoding import encode_vector64
+from gridquorum.protocol.encoding import encode_power_vector, encode_vector64
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import Request, SiteCorrection
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
@@ -37,8 +37,9 @@ def encode_terms(
     margins_w: dict[int, bytes],
     correction: Correction | None,
     stages: Encoded,
+    later_bounds_w: Int64Array | None,
 ) -> RequestTerms:
-    """`margins_w` is by grid connection."""
+    """`margins_w` is by grid connection. A single-interval correction has `later_bounds_w`."""
     columns: list[Numbers | Encoded] = []
     undeclared_w = np.where(limits.is_new[:, None, None], limits.allowed_w, limits.metered_w)
     for range_w in (limits.allowed_w, undeclared_w):
@@ -52,12 +53,21 @@ def encode_terms(
     corrections = Encoded.from_values([None]).select(np.zeros_like(margin_indexes))
     if correction is not None:
         corrections = Encoded.from_values(
-            SiteCorrection(correction.start_ms, expected_w, correction.is_single_interval)
-            for expected_w in correction.expected_w.tolist()
+            SiteCorrection(
+                correction.start_ms,
+                expected_w,
+                correction.is_single_interval,
+                None if later_bounds_w is None else _encode_bounds(*later_bounds_w[site]),
+            )
+            for site, expected_w in enumerate(correction.expected_w.tolist())
         )
     return RequestTerms(
         join_columns(*columns, Encoded.from_values(salts)), join_columns(margins, corrections), stages
     )
+
+
+def _encode_bounds(lower_w: Int64Array, upper_w: Int64Array) -> tuple[bytes, bytes]:
+    return encode_power_vector(lower_w), encode_power_vector(upper_w)
 
 
 def _encode_premiums(exchange: Exchange) -> Encoded:

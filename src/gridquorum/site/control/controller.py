@@ -405,6 +405,7 @@ class Controller:
             device.state = convert_state(state)
             device.elapsed_fraction = timeline.get_elapsed_fraction(self.interval)
             device.planned_kw = timeline.get_plan(self.interval, planner.end_interval).tolist()
+            device.ramp_progress = timeline.ramp_progress
             device.curtailed_intervals = [
                 item for item in timeline.curtailed_intervals if item >= self.interval
             ]
@@ -489,6 +490,7 @@ class Controller:
     def _restore_plan(self, plans_kw: list[FloatArray]) -> None:
         self.planner.restore_plan(plans_kw)
         for timeline, device in zip(self.planner.timelines, self.record.devices.values(), strict=True):
+            timeline.ramp_progress = device.ramp_progress
             if device.curtailed_intervals is not None:
                 timeline.curtailed_intervals = device.curtailed_intervals
 

@@ -9,7 +9,7 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
-from gridquorum.common.device_state import State
+from gridquorum.common.device_state import RampProgress, State
 from gridquorum.config.delta_files import DeltaFileWriter, read_delta_file
 from gridquorum.protocol.changes import AppliedChange, ParameterChange
 from gridquorum.protocol.encoding import PowerVector, PublicKey, decode_power_vector
@@ -128,6 +128,8 @@ class DeviceRecord(msgspec.Struct):
     curtailed_intervals: list[int] | None = None
     # Of on/off plant that the agent itself controls: the latest set-point that has reached it.
     written: WrittenSetPoint | None = None
+    # Of a generator with a ramp, at the start of the last correction.
+    ramp_progress: RampProgress | None = None
 
     def sum_issued_kwh(self, start_ms: int) -> float:
         """Return the energy of the first control's set-points since `start_ms`."""

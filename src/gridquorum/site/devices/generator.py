@@ -41,13 +41,10 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
             # A derating cuts the first set-point, whatever the ramp.
             state = min(state, max(float(context.get_series(unit.max_kw)[0]), 0.0) + unit.ramp_kw)
         lower_kw, upper_kw = self._compute_output_range(context, state)
-        durations = create_durations(context.first_fraction)
-        if unit.ramp_kw is not None and context.controls_kw:
-            # Within an interval, the output moves only as far as the ramp allows in the rest of it.
-            reach_kw = np.where(durations < 1, unit.ramp_kw * durations, np.inf)
-            lower_kw, upper_kw = np.clip(
-                context.controls_kw[0] + np.outer([-1, 1], reach_kw), lower_kw, upper_kw
-            )
+        if unit.ramp_kw is not None and context.controls_kw and context.first_fraction < 1:
+            range_kw = np.outer([-np.inf, np.inf], np.ones(HORIZON))
+            range_kw[:, 0] = context.compute_corrected_range_kw(unit.ramp_kw)
+            lower_kw, upper_kw = np.clip(range_kw, lower_kw, upper_kw)
         output = builder.add_variable(
             lower_kw, upper_kw, context.get_series(unit.cost_per_kwh), 2 * unit.quadratic_cost
         )

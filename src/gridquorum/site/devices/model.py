@@ -62,6 +62,8 @@ class PlanContext:
     first_fraction: float = 1.0
     # Of the device that is being added: its set-points in force, if the first interval has begun.
     controls_kw: Sequence[float] = ()
+    # Of the device that is being added: the range of a generator's first output in a correction.
+    ramp_range_kw: tuple[float, float] = (-np.inf, np.inf)
     # Of the device that is being added: its commitment, or None if it is relaxed or not switchable.
     pattern: Pattern | None = None
     # What a grid keeps free of its export limit, and of its import limit, by interval.
@@ -86,6 +88,12 @@ class PlanContext:
         """Return a context for another program of the same plan, to which no device has been added."""
         empty = PlanContext(self.forecast, self.first_interval)
         return replace(self, **{name: getattr(empty, name) for name in _PROGRAM_FIELDS})
+
+    def compute_corrected_range_kw(self, ramp_kw: float) -> tuple[float, float]:
+        """Within an interval, an output moves only as far as its ramp allows in the rest of it."""
+        current_kw, reach_kw = self.controls_kw[0], ramp_kw * self.first_fraction
+        lower_kw, upper_kw = self.ramp_range_kw
+        return max(current_kw - reach_kw, lower_kw), min(current_kw + reach_kw, upper_kw)
 
     def get_series(self, series: Series) -> FloatArray:
         return self.forecast.get_series(series, self.first_interval, HORIZON)

@@ -211,10 +211,9 @@ class UnitModel(SwitchableModel[Unit]):
         lowest_kw, first_max_kw = np.zeros(HORIZON + 1), np.inf
         if state.is_on and ramp_kw < np.inf:
             if context.controls_kw and (current_kw := context.controls_kw[0]) >= self.min_on_kw:
-                # Within an interval, the output moves only as far as the ramp allows in the rest of it.
                 last_kw = last_kw and min(max(last_kw, current_kw - ramp_kw), current_kw + ramp_kw)
-                lowest_kw = current_kw - ramp_kw * np.r_[0.0, context.first_fraction + INDEXES]
-                first_max_kw = current_kw + ramp_kw * context.first_fraction
+                first_min_kw, first_max_kw = context.compute_corrected_range_kw(ramp_kw)
+                lowest_kw = np.r_[current_kw, first_min_kw - ramp_kw * INDEXES]
             lowest_kw = np.maximum(lowest_kw, (last_kw or 0.0) - ramp_kw * np.arange(HORIZON + 1))
         may_continue = state.is_on & np.logical_and.accumulate(may_run)
         is_ramping_down = lowest_kw[:-1] > self._edge_kw + OUTPUT_TOLERANCE_KW
