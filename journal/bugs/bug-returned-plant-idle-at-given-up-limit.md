@@ -6,8 +6,11 @@
 
 **Cause.** A correction has failed just before, so the limit is given up for five minutes. `reopen_limits` ends that for a site that was missing, but not for one whose device returns. The solve that the site requests plans only the later intervals.
 
-**Still open.** No fix was tried. If any request reopened the limits, a member could keep an infeasible limit blocking the correction of another.
+**Fix.** A site's request marks the given-up limits on its path, and the grid connection's marks all. They are reopened once no solve is open and no other correction is due.
+If a request reopened them at once, a member could keep an infeasible limit blocking the correction of another. The rule also covers a new forecast, or the end of an override.
 
-**Test.** `test_generator_that_returns_relieves_an_overloaded_limit_within_60_s` in `tests/market/test_late_solves.py`, an expected failure.
+**Cost.** While a limit is overloaded, each request behind it can cause another failed correction, within that limit's allowance.
+
+**Test.** `test_generator_that_returns_relieves_an_overloaded_limit_within_60_s` in `tests/market/test_late_solves.py`, and the test after it.
 
 **The transcript.** The raised price limit adds a round to two earlier solves, which shifts the corrections by 0.1 s. That decides whether one of them finds 1 kW of further relief or fails. The bills are the same.

@@ -9,6 +9,7 @@ from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSlow
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import load_scenario
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from tests.known_bugs import mark_known_bug
 from tests.market_scenarios.district import District
 from tests.market_scenarios.sites import (
@@ -57,7 +58,6 @@ def test_outage_gets_a_certified_plan_within_20_s_beside_a_slow_site_of_1_kw(tmp
     assert any(outage_ms < time_ms <= outage_ms + 20_000 for time_ms in times_ms)
 
 
-@mark_known_bug("journal/bugs/bug-returned-plant-idle-at-given-up-limit.md")
 def test_generator_that_returns_relieves_an_overloaded_limit_within_60_s():
     engine = create_site("engine", create_generator(400, 0.1))
     district = District(create_grid(500), create_site("hospital", create_load(800)), engine)
@@ -65,3 +65,21 @@ def test_generator_that_returns_relieves_an_overloaded_limit_within_60_s():
     district.start_event(DeviceOutage, "engine", device_type="generator", duration_minutes=17)
     district.run_until(45.9)
     assert any(solve.trigger == Trigger.CORRECTION and solve.schedule for solve in district.run_until(47))
+
+
+def test_requests_behind_an_infeasible_limit_do_not_block_the_correction_of_another():
+    hospital = create_site("hospital", create_load(400, "load"), feeder="east")
+    works = create_site("works", create_load(100), create_flexible_load(300, 0.8), feeder="west")
+    feeders = tuple(FeederSpecification(name, FlowLimits(450, 0)) for name in ("east", "west"))
+    district = District(create_grid(5000), hospital, works, feeders=feeders, profiles={"load": [1.0]})
+    district.run_until(16)
+    district.start_event(LoadStep, "hospital", market="electricity", delta_kw=200)
+    district.run_until(17)
+    district.start_event(LoadStep, "works", market="electricity", delta_kw=200)
+    solves = []
+    for index in range(1, 16):
+        district.change_forecast("hospital", "load", 1 + index / 1000, [50])
+        solves += district.run_until(17 + index / 60)
+    corrections = [solve for solve in solves if solve.trigger == Trigger.CORRECTION]
+    assert any(solve.schedule for solve in corrections)
+    assert not all(solve.schedule for solve in corrections)

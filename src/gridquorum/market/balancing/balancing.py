@@ -46,6 +46,8 @@ class Balancing(Record, frozen=True):
     estimated_limits: tuple[tuple[int, ...], ...] = ()
     # By meter that shows a limit's flow: until when the rest of its backlog is awaited.
     backlog_deadlines_ms: dict[int, int] = field(default_factory=dict)
+    # The limits behind which a site has requested a solve since their last correction opened.
+    requested_limits: tuple[int, ...] = ()
 
     def list_backlog_meters(self, time_ms: int) -> list[int]:
         return [meter for meter, deadline_ms in self.backlog_deadlines_ms.items() if deadline_ms > time_ms]

@@ -18,7 +18,8 @@
    reach. If the limit has fallen below the rows in force, the new rows may still pass it, but by less. Once
    the meters show that relief, the next correction fails for good, which reports the limit. The limit is then
    given up in that market, so that it cannot block the correction of another. That ends after GIVE_UP_MS, or
-   when a site that can relieve it returns.
+   when a site that can relieve it returns. If such a site requests a solve, the limit is tried again as soon
+   as no other correction is due.
 5. If any later interval is infeasible, a *single-interval* correction balances only the first. The sites bid
    0 in the others, and the result amends the schedule in force.
 6. A slow correction takes in new drift and newly threatened limits. It then trades the latest deviations
@@ -400,4 +401,5 @@ def _spend_allowances(balancing: Balancing, is_threatened: Mask, time_ms: int) -
     full_ms = time_ms - (ALLOWANCE_BURST_COUNT - 1) * ALLOWANCE_PERIOD_MS
     for limit in np.flatnonzero(is_threatened.any((1, 2))).tolist():
         times_ms[limit] = max(times_ms.get(limit, 0), full_ms) + ALLOWANCE_PERIOD_MS
-    return replace(balancing, correction_times_ms=times_ms)
+    requested_limits = tuple(limit for limit in balancing.requested_limits if not is_threatened[limit].any())
+    return replace(balancing, correction_times_ms=times_ms, requested_limits=requested_limits)

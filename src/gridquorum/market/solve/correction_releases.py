@@ -134,6 +134,35 @@ def _compute_expired_relief_w(topology: Topology, solve: Solve, failure: SolveFa
     return relief_w * (time_ms + LEAD_MS - correction.start_ms) // rest_ms + MIN_TOLERANCE_W
 
 
+def record_request(state: State, site: int) -> State:
+    """`site` has new inputs, so it may relieve a limit that is given up, or that the open correction loses."""
+    balancing, topology = state.balancing, state.roster.topology
+    limits = {limit for by_limit in balancing.lost_limits_ms for limit in by_limit}
+    if state.solve is not None and (task := state.solve.task.correction) is not None:
+        limits.update(np.flatnonzero(task.is_threatened.any((1, 2))).tolist())
+    if limits and site not in topology.grid_sites:
+        limits &= {
+            node for market in range(MARKET_COUNT) for node in topology.tree.get_site_path(site, market)
+        }
+    if limits.issubset(balancing.requested_limits):
+        return state
+    requested_limits = tuple(sorted(limits.union(balancing.requested_limits)))
+    return replace(state, balancing=replace(balancing, requested_limits=requested_limits))
+
+
+def reopen_requested_limits(state: State) -> State:
+    """Call it only if no correction is due, so that no request lets an infeasible limit block another."""
+    if not (requested_limits := state.balancing.requested_limits):
+        return state
+    lost_limits_ms = tuple(
+        {limit: end_ms for limit, end_ms in by_limit.items() if limit not in requested_limits}
+        for by_limit in state.balancing.lost_limits_ms
+    )
+    return replace(
+        state, balancing=replace(state.balancing, lost_limits_ms=lost_limits_ms, requested_limits=())
+    )
+
+
 def reopen_limits(state: State, solve: Solve, time_ms: int) -> State:
     """Stop giving up the limits that a site can relieve which has returned in the ended `solve`."""
     if solve.correction is not None and solve.failure_cause is not None:

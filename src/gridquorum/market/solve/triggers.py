@@ -20,6 +20,7 @@ from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.solve.budget import Stage
 from gridquorum.market.solve.controller import has_failed_correction, start_shifted_solve, start_solve
+from gridquorum.market.solve.correction_releases import reopen_requested_limits
 from gridquorum.market.solve.revisions import (
     MAX_TRIGGER_COUNTS,
     may_take_in,
@@ -88,6 +89,8 @@ def start_due_solve(state: State, block: BlockInput) -> State:
     if has_failed_correction(state) and block.time_ms >= start_ms:
         return start_shifted_solve(state, block, trigger)
     correction = find_due_correction(inputs, block.time_ms) or find_surplus_correction(inputs, block.time_ms)
+    if correction is None and state.balancing.requested_limits:
+        return start_due_solve(reopen_requested_limits(state), block)
     if correction is not None:
         balancing, task = open_correction(inputs, correction, state.schedule, block.time_ms)
         return start_solve(replace(state, balancing=balancing), block, task)

@@ -13,6 +13,7 @@ from gridquorum.market.membership.declarations import (
 )
 from gridquorum.market.membership.membership import apply_notice, find_notice_error
 from gridquorum.market.settlement.penalties import MAX_FEE_COUNT
+from gridquorum.market.solve.correction_releases import record_request
 from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.revisions import take_in_request, take_in_restriction
 from gridquorum.market.state import State
@@ -69,7 +70,7 @@ def _request_solve(
 ) -> tuple[State, SiteDeclarations]:
     """A request costs nothing if a solve is due anyway. The open solve takes in a limit at no cost either."""
     site, standing = request.site, structs.replace(standing, request_time_ms=time_ms)
-    state, is_grid = _expect_site(state, site), site in state.roster.topology.grid_sites
+    state, is_grid = record_request(_expect_site(state, site), site), site in state.roster.topology.grid_sites
     state = structs.replace(state, is_outage_reported=state.is_outage_reported or request.is_urgent)
     is_withdrawal = state.solve is not None and state.solve.number == request.withdrawn_solve
     if is_grid and not is_withdrawal and (revised := take_in_request(state, site, Revision.LIMIT, time_ms)):

@@ -6,4 +6,4 @@ from gridquorum.market.migration.copying import copy_record
 
 
 def migrate_balancing(old: layout_4.State) -> Balancing:
-    return copy_record(old.balancing, Balancing, backlog_deadlines_ms={})
+    return copy_record(old.balancing, Balancing, backlog_deadlines_ms={}, requested_limits=())
