@@ -12,7 +12,6 @@ from gridquorum.simulation.events import SiteAttack, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import CurtailableLoad, Generator
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import (
     create_boiler_site,
@@ -138,13 +137,27 @@ def test_cut_for_a_feeder_keeps_the_export_limit_of_its_parent():
     assert district.state.schedule.plan.power_w[WORKS, 0, -3:] == pytest.approx(300_000, abs=2)
 
 
-@mark_known_bug("a balanced solve cuts a fallback only near the maximum price")
+@pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("market", MARKETS)
-def test_untraded_row_sheds_no_load_at_a_scarcity_price(market):
-    scenario = create_held_scenario("feeder", market, [FAULTS["silent"]], (100, 300))
-    works = replace(scenario.sites[WORKS], devices=(CurtailableLoad(market, "load", 1, 0.0, cost_per_kwh=8),))
+@pytest.mark.parametrize(
+    ("kind", "cost"), [("feeder", 8), ("feeder", 1.5), ("shortage", 8), ("shortage", 50)]
+)
+def test_untraded_row_sheds_no_load_at_a_scarcity_price(kind, cost, market, fault):
+    scenario, index = create_held_scenario(kind, market, [FAULTS[fault]], (100, 300)), MARKETS.index(market)
+    works = replace(scenario.sites[WORKS], devices=(CurtailableLoad(market, "load", 1, 0.0, cost),))
     district = InProcessDistrict(replace(scenario, sites=(works, *scenario.sites[1:])))
     district.run_until(47)
-    power_w = district.state.schedule.plan.power_w[:, MARKETS.index(market), -3:]
+    power_w = district.state.schedule.plan.power_w[:, index, -3:]
+    assert list_final_failures(district) == []
     assert power_w[WORKS] == pytest.approx(300_000, abs=500)
-    assert power_w[HELD_SITE] == pytest.approx(90_000, abs=10_000)
+    assert power_w[HELD_SITE] == pytest.approx(100_000, abs=2000)
+
+
+def test_untraded_row_stays_whole_at_a_high_tariff():
+    scenario = create_held_scenario("tariff", "electricity", [FAULTS["silent"]], (100, 300))
+    held = replace(scenario.sites[HELD_SITE], devices=(create_load(200),))
+    sites = scenario.sites[WORKS], held, create_grid_site(1000, 0, import_price="tariff")
+    scenario.forecast.columns["tariff"] = np.where(np.arange(3 * HORIZON) > HORIZON, 1.5, 0.2)
+    district = InProcessDistrict(replace(scenario, sites=sites))
+    district.run_until(47)
+    assert (district.state.schedule.plan.power_w[HELD_SITE, 0] == 200_000).all()

@@ -135,7 +135,7 @@ def _compute_expired_relief_w(topology: Topology, solve: Solve, failure: SolveFa
 
 
 def record_request(state: State, site: int) -> State:
-    """`site` has new inputs, so it may relieve a limit that is given up, or that the open correction loses."""
+    """With its new inputs, `site` may relieve a limit that is given up, or that the open solve gives up."""
     balancing, topology = state.balancing, state.roster.topology
     limits = {limit for by_limit in balancing.lost_limits_ms for limit in by_limit}
     if state.solve is not None and (task := state.solve.task.correction) is not None:

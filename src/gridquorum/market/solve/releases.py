@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.balancing.balancing import stack_shifts_w
 from gridquorum.market.balancing.corrections import LEAD_MS, MIN_REMAINING_MS
+from gridquorum.market.core.tariffs import get_import_prices
 from gridquorum.market.credit.ranges import find_failing_ranges, find_suspended_sites
 from gridquorum.market.exchange.infeasibility import find_proven_scarcity
 from gridquorum.market.settlement.prices import compute_highest_usual_prices
@@ -27,7 +28,7 @@ from gridquorum.market.solve.containment import (
 from gridquorum.market.solve.correction_releases import drop_later_intervals, reduce_relief, restore_shifts
 from gridquorum.market.solve.earlier_plans import is_publishable
 from gridquorum.market.solve.failures import find_failing_excesses
-from gridquorum.market.solve.fallback_cuts import plan_fallback_cuts
+from gridquorum.market.solve.fallback_cuts import end_sizing, plan_fallback_cuts, plan_sizing
 from gridquorum.market.solve.margin_releases import plan_margin_reduction, plan_margin_removal
 from gridquorum.market.solve.opening import find_creditworthy_sites
 from gridquorum.market.solve.ramp_releases import relax_ramps
@@ -46,9 +47,10 @@ from gridquorum.market.solve.shifts import (
 )
 from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.state import State
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.outcome import FailureCause, Revision
 from gridquorum.protocol.stages import StageKind
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, PRICE_SCALE
 
 
 class Result(Flag):
@@ -72,6 +74,11 @@ class Release(NamedTuple):
 def plan_release(state: State, solve: Solve) -> tuple[Revision | None, Task] | None:
     """Return the kind and the task of the first release that applies to `solve`, if any."""
     result = _classify_result(solve)
+    if solve.task.sizing_price is not None:
+        # Its result shows nothing about any other constraint.
+        if result not in (Result.BALANCED, Result.INFEASIBLE):
+            return None
+        return Revision.FALLBACKS, end_sizing(solve, _count_covered_intervals(state, solve.task))
     for release in RELEASES if result else ():
         is_eligible = result & release.results and (release.is_for_corrections or solve.correction is None)
         if is_eligible and (task := release.plan_task(state, solve)):
@@ -185,7 +192,15 @@ def _relax_ramps(state: State, solve: Solve) -> Task | None:
 
 
 def _cut_fallbacks(state: State, solve: Solve) -> Task | None:
-    return plan_fallback_cuts(solve, _count_covered_intervals(state, solve.task))
+    covered_count = _count_covered_intervals(state, solve.task)
+    if (task := plan_fallback_cuts(solve, covered_count)) or not solve.is_published:
+        return task
+    first_interval, power_w = solve.task.first_interval, solve.bids.answers.power_w[:, ELECTRICITY]
+    import_micros = get_import_prices(
+        state.settlement.tariffs.values(), range(first_interval, first_interval + HORIZON), power_w
+    )
+    import_price = int(import_micros.max()) * PRICE_SCALE // MICROS_PER_CURRENCY
+    return plan_sizing(solve, covered_count, compute_price_thresholds(state.roster.topology)[0], import_price)
 
 
 def _drop_harmful_shifts(state: State, solve: Solve) -> Task | None:

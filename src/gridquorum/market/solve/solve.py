@@ -94,6 +94,9 @@ class Task(Struct, frozen=True):
     unrelaxed_w: Int64Array | None = None
     # By held site: what the releases so far have taken off its held vector.
     fallback_cuts_w: dict[int, Int64Array] = field(default_factory=dict)
+    # The price limit of a search that only sizes the next of those cuts, and how many of them have begun.
+    sizing_price: int | None = None
+    sizing_count: int = 0
     revisions: tuple[Revision, ...] = ()
     # The held sites whose last bids the solve has replaced by their held vectors.
     discarded_sites: tuple[int, ...] = ()
@@ -127,6 +130,9 @@ def create_search(
     """A correction's first value may reach the held one, even beyond the site's range."""
     limits_w = np.maximum(bids.limits.allowed_w, measure_range(bids.held_w[..., :1]))
     step_count = task.search.step_count if task.search else 0
+    if (price := task.sizing_price) is not None:
+        requests = replace(exchange.requests, zone_prices=exchange.requests.zone_prices.clip(-price, price))
+        exchange = replace(exchange, requests=requests, max_price=price)
     return start_search(
         exchange, bids.answers, task.shift_w, limits_w, parameters, is_cold, first_round, step_count
     )
