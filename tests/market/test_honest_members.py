@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.credit import ranges
-from gridquorum.market.credit.claims import Claim, list_liabilities
+from gridquorum.market.credit.claims import Claim, compute_outage_moves, list_liabilities
 from gridquorum.market.credit.credit import record_failure
 from gridquorum.market.metering.network import create_network
 from gridquorum.market.reconciliation import suspects
@@ -30,7 +30,6 @@ from tests.attacks.test_money import (
     run_district,
     sum_lines,
 )
-from tests.known_bugs import mark_known_bug
 from tests.market import metered_district, plant_district
 from tests.market.final_days import finalize_days
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
@@ -112,14 +111,13 @@ def test_store_that_charges_for_a_scarce_interval_claims_no_need():
     assert claim.bids_w[:2].tolist() == [0, 80_000]
 
 
-@mark_known_bug("a store's move is hidden by its site's own outage, and counts as a false need")
 def test_store_that_charges_during_the_outage_of_its_site_claims_no_need():
     """Site 0 has a load of 1,000 kW and a store of 230 kW. Its generator and site 1 have failed."""
     district = start_district()
     topology, interval = district.topology, district.state.settlement.unsettled_interval + 2 * HORIZON
     rows_w, bids_w = np.zeros((2, topology.site_count, 2, HORIZON), np.int64)
-    rows_w[:2, 0, :2], bids_w[0, 0, :2] = [[460_000], [-1_000_000]], [1_230_000, 770_000]
-    positions = {interval + offset: Mock(power_w=rows_w[..., offset]) for offset in range(2)}
+    rows_w[:2, 0], bids_w[0, 0] = [[460_000], [-1_000_000]], np.resize([1_230_000, 770_000], HORIZON)
+    positions = {interval + offset: Mock(power_w=rows_w[..., offset]) for offset in range(HORIZON)}
     failure = Mock(market=0, interval=interval, imbalance_w=1_230_000, feeder=None)
     vectors = bids_w, rows_w, np.ones_like(bids_w), bids_w[0, 0]
     claim = record_failure(topology, district.state.credit, positions, failure, interval, *vectors).claims[0]
@@ -127,6 +125,14 @@ def test_store_that_charges_during_the_outage_of_its_site_claims_no_need():
     network, metered_w = create_network(topology), bids_w[..., 1]
     liabilities = list_liabilities(network, claim, metered_w, rows_w[..., 0], rows_w[:, 1, 0], 10_000)
     assert [item.site for item in liabilities if item.is_false] == []
+
+
+@pytest.mark.parametrize("usual_w", [0, 1000, 100_000, 400_000])
+def test_outage_excuses_at_most_the_median_of_what_its_site_adds(usual_w):
+    changes_w = np.array([[1_000_000] + [usual_w] * 60 + [0] * 35])
+    moves_w = compute_outage_moves(changes_w, changes_w, np.ones(changes_w.shape, np.bool_))
+    assert moves_w[0, 0] == usual_w
+    assert compute_outage_moves(changes_w, -changes_w, np.ones(changes_w.shape, np.bool_)).max() == 0
 
 
 @pytest.mark.parametrize(("withdrawn_w", "expected_sites"), [(1, [0]), (50_000, [0, 1])])

@@ -11,6 +11,7 @@ from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.ranges import MARGIN_PERCENT_OF_CONNECTION
@@ -74,6 +75,20 @@ def compute_moved_power(changes_w: Int64Array, corrected_w: Int64Array) -> Int64
     rise_percents = np.minimum(fall_w * (100 + STORAGE_LOSS_PERCENT) // rise_w.clip(1), 100)
     fall_percents = np.minimum(rise_w * 100 // fall_w.clip(1), 100)
     return np.asarray(rises_w * rise_percents[:, None] // 100 - falls_w * fall_percents[:, None] // 100)
+
+
+def compute_outage_moves(changes_w: Int64Array, draws_w: Int64Array, is_scarce: Mask) -> Int64Array:
+    """Like `compute_moved_power`, around each site's median change in the scarce intervals.
+
+    An outage of the site's own generator raises all of them, which hides its store's falls. A move is at most
+    that median, so a site that adds nothing in half of them has none. It never excuses withdrawn supply.
+    """
+    ordered_w = np.sort(np.where(is_scarce, changes_w, changes_w.max(1, keepdims=True)), 1)
+    counts = is_scarce.sum(1, keepdims=True).clip(1)
+    middle_w = np.take_along_axis(ordered_w, np.hstack(((counts - 1) // 2, counts // 2)), 1)
+    median_w = (middle_w.sum(1, keepdims=True) // 2).clip(0)
+    swings_w = (changes_w - median_w).clip(-median_w, draws_w.clip(0, median_w))
+    return compute_moved_power(swings_w * is_scarce, np.zeros(len(changes_w), np.int64))
 
 
 def record_claims(claims: Sequence[Claim], new_claims: Sequence[Claim]) -> tuple[Claim, ...]:

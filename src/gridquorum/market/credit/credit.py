@@ -10,7 +10,14 @@ from msgspec.structs import replace
 from gridquorum.market.core.block import BlockInput
 from gridquorum.market.core.scheduled_interval import Positions
 from gridquorum.market.credit.cases import Cases, quarantine_equivocators
-from gridquorum.market.credit.claims import Changes, Claim, compute_moved_power, record_claims, spread_changes
+from gridquorum.market.credit.claims import (
+    Changes,
+    Claim,
+    compute_moved_power,
+    compute_outage_moves,
+    record_claims,
+    spread_changes,
+)
 from gridquorum.market.credit.flag_queue import FlagQueue
 from gridquorum.market.credit.ranges import Credit, suspend_credit
 from gridquorum.market.topology.feeder_tree import get_node
@@ -85,6 +92,7 @@ def record_failure(
             compute_moved_power((draws_w - sign * traded_w) * is_scarce, sign * corrected_w),
             # Nor is it a need if a store charges for another scarce interval.
             compute_moved_power(draws_w * is_scarce, zeros_w),
+            compute_outage_moves(draws_w - sign * traded_w, draws_w, is_scarce),
         )
     )
     rises_w, falls_w = moves_w.max(0).clip(0), (-moves_w).max(0).clip(0)
