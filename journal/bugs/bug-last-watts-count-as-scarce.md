@@ -21,6 +21,18 @@ These are traces of the test's load, 20 W below 4,000 kW.
 
 The price reset of `solve/price_reset.py` exists for such an overshoot. It skips congested intervals and, unless nothing is traded, cold solves. A warm solve's price has not moved.
 
+## A failed attempt
+`MIN_PERSISTENT_IMBALANCE_W` was lowered from 32 to 4, and the slack's release left only the 10 W for rounding. An interval should cost 200.
+
+| Room below 4,000 kW | Grid, before | After | Feeder, before | After |
+| --- | --- | --- | --- | --- |
+| 40 W | 200 | 200 | 388 | 200 |
+| 20 W | 297 | 200 | 388 | 200 |
+| 5 W | 297 | 297 | 388 | 388 |
+| 0 | 297 | 297 | 388 | 5,000 |
+
+That would pass the test, but only moves the window. A load at a feeder's limit got a scarcity price after 444 rounds, and two tests of [stalled searches](bug-rounding-stalls-search.md) failed. It was removed.
+
 ## Options, none built
 | Option | Risk |
 | --- | --- |
