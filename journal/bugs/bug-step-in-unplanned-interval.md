@@ -15,6 +15,7 @@
 | The metered mean so far | Built. It is scaled down to the limits, or the grid connection would pay for the relief. |
 
 **Fix.** `transition/baseline_rows.py` derives the baseline after each block's readings, and counts the interval's drift against it. It books both only if a solve is then due, so a quiet interval keeps its bill.
+No schedule shows that trade, so a statement could not recompute it at first. The bill now states it.
 
 **Cost.** Until then, each block with readings counts all of the interval's spans again. A change of local set-points counts as drift too. A corrected interval still has no fees, so relief that a site does not deliver is only traded back.
 

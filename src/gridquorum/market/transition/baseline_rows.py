@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from gridquorum.market.balancing.balancing import count_baseline_drift
 from gridquorum.market.balancing.corrections import find_due_correction
 from gridquorum.market.balancing.limits import list_limits
-from gridquorum.market.core.arithmetic import PPM, pack_array
+from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import sum_rows
 from gridquorum.market.core.schedule import compute_draw_w
 from gridquorum.market.core.tariffs import get_terms
@@ -24,8 +24,7 @@ from gridquorum.market.metering.usage import (
     list_spans,
     remove_time_before,
 )
-from gridquorum.market.settlement.amounts import compute_values
-from gridquorum.market.settlement.positions import Position, create_empty_position
+from gridquorum.market.settlement.positions import Position, create_baseline_position
 from gridquorum.market.settlement.prices import get_usual_prices
 from gridquorum.market.settlement.rent import Rent
 from gridquorum.market.state import State
@@ -48,7 +47,8 @@ def book_due_baseline(state: State, time_ms: int) -> State:
         state, interval, _limit_rows(state, interval, _measure_rows(state, interval, spans))
     )
     positions = dict(sorted((positions | {interval: position}).items()))
-    booked = replace(state, settlement=replace(settlement, positions=positions))
+    baselines = settlement.baseline_positions | {interval: position}
+    booked = replace(state, settlement=replace(settlement, positions=positions, baseline_positions=baselines))
     booked = replace(booked, balancing=count_baseline_drift(booked.balancing_input, spans, time_ms))
     is_drift_due = booked.balancing.drift.trigger.due_ms is not None
     return booked if is_drift_due or find_due_correction(booked.balancing_input, time_ms) else state
@@ -99,12 +99,8 @@ def _create_position(state: State, interval: int, rows_w: Int64Array) -> Positio
     topology, settlement = state.roster.topology, state.settlement
     prices = get_usual_prices(topology.members.parameters, settlement.price_history, interval)
     return replace(
-        create_empty_position(topology.site_count, prices),
-        packed_power_w=pack_array(rows_w),
-        packed_traded_micros=pack_array(compute_values(rows_w, np.array(prices, np.int64))),
+        create_baseline_position(rows_w, prices),
         rents={site: Rent(0, get_terms(tariff, interval)) for site, tariff in settlement.tariffs.items()},
         draw_w=tuple(compute_draw_w(rows_w, topology.grid_sites).tolist()),
         unshifted_grid_w=int(rows_w[topology.grid_sites, ELECTRICITY].sum()),
-        row_count=topology.site_count,
-        is_fee_waived=True,
     )
