@@ -19,10 +19,16 @@ An outage without an expected return makes all intervals scarce, so the battery 
 `compute_moved_power` removes such moves from a claim, but sees only rises and falls against the row or against 0. The lost generator raises every interval above both, so no fall is visible.
 [An earlier fix](bug-charging-store-claims-need.md) covered only a store without a load.
 
-## Options, none built
-| Option | Risk |
+## Fix of the suspension
+`compute_outage_moves` measures the moves around the site's median change in the scarce intervals, up to what it adds in most of them. They do not count as added power in the test for a false need.
+A liar that spreads a false need over the scarce intervals can thereby avoid the suspension by using a quarter of what it adds, and not half. It pays as before, except in a secondary claim.
+
+## A failed attempt on the payment
+Removing those moves from the claim itself ended the payment too. But twelve cases of [liars that bid like a store](bug-liars-bid-like-a-store.md) then paid nothing: the claim no longer covered the imbalance, and the secondary one was in an interval with an honest bid.
+So the site still pays for the part of its bid that its meter does not confirm.
+
+| Other option | Risk |
 | --- | --- |
-| Measure the moves against the site's own mean change in the scarce intervals | A liar could hide a false need in one interval behind a real outage. [The secondary claim](bug-liars-bid-like-a-store.md) would have to follow. |
 | Let the meter confirm the site's lowest bid of any scarce interval | A liar could bid honestly in one of them. |
 
-**Test:** `tests/market/test_honest_members.py`, `test_store_that_charges_during_the_outage_of_its_site_claims_no_need`, with these numbers.
+**Tests:** `tests/market/test_honest_members.py`, `test_store_that_charges_during_the_outage_of_its_site_claims_no_need`, with these numbers in every interval. The one after it is an expected failure.

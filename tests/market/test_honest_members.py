@@ -30,6 +30,7 @@ from tests.attacks.test_money import (
     run_district,
     sum_lines,
 )
+from tests.known_bugs import mark_known_bug
 from tests.market import metered_district, plant_district
 from tests.market.final_days import finalize_days
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
@@ -111,7 +112,7 @@ def test_store_that_charges_for_a_scarce_interval_claims_no_need():
     assert claim.bids_w[:2].tolist() == [0, 80_000]
 
 
-def test_store_that_charges_during_the_outage_of_its_site_claims_no_need():
+def list_liabilities_of_store_in_outage():
     """Site 0 has a load of 1,000 kW and a store of 230 kW. Its generator and site 1 have failed."""
     district = start_district()
     topology, interval = district.topology, district.state.settlement.unsettled_interval + 2 * HORIZON
@@ -123,8 +124,16 @@ def test_store_that_charges_during_the_outage_of_its_site_claims_no_need():
     claim = record_failure(topology, district.state.credit, positions, failure, interval, *vectors).claims[0]
     # Without a new schedule its agent stays near its row, so the store supplies in the first interval.
     network, metered_w = create_network(topology), bids_w[..., 1]
-    liabilities = list_liabilities(network, claim, metered_w, rows_w[..., 0], rows_w[:, 1, 0], 10_000)
-    assert [item.site for item in liabilities if item.is_false] == []
+    return list_liabilities(network, claim, metered_w, rows_w[..., 0], rows_w[:, 1, 0], 10_000)
+
+
+def test_store_that_charges_during_the_outage_of_its_site_claims_no_need():
+    assert [item.site for item in list_liabilities_of_store_in_outage() if item.is_false] == []
+
+
+@mark_known_bug("journal/bugs/bug-store-in-outage-claims-need.md")
+def test_store_that_charges_during_the_outage_of_its_site_pays_for_no_failed_solve():
+    assert [item.site for item in list_liabilities_of_store_in_outage()] == [1]
 
 
 @pytest.mark.parametrize("usual_w", [0, 1000, 100_000, 400_000])

@@ -39,6 +39,8 @@ class Claim(Record, frozen=True):
     # As if no site had moved power to another scarce interval.
     bids_w: Annotated[Int64Array, BY_SITE]
     positions_w: Annotated[Int64Array, BY_SITE]
+    # The row from which a site's addition counts, less its `compute_outage_moves`. Using half of the rest
+    # of that addition is then no false need.
     held_w: Annotated[Int64Array, BY_SITE]
     # The overloaded feeder, whose sites alone can be liable; None for the district's imbalance.
     feeder: int | None
@@ -81,13 +83,13 @@ def compute_outage_moves(changes_w: Int64Array, draws_w: Int64Array, is_scarce: 
     """Like `compute_moved_power`, around each site's median change in the scarce intervals.
 
     An outage of the site's own generator raises all of them, which hides its store's falls. A move is at most
-    that median, so a site that adds nothing in half of them has none. It never excuses withdrawn supply.
+    what the site adds in more than half of them, and at most its draw.
     """
     ordered_w = np.sort(np.where(is_scarce, changes_w, changes_w.max(1, keepdims=True)), 1)
     counts = is_scarce.sum(1, keepdims=True).clip(1)
     middle_w = np.take_along_axis(ordered_w, np.hstack(((counts - 1) // 2, counts // 2)), 1)
-    median_w = (middle_w.sum(1, keepdims=True) // 2).clip(0)
-    swings_w = (changes_w - median_w).clip(-median_w, draws_w.clip(0, median_w))
+    median_w, max_w = middle_w.sum(1, keepdims=True) // 2, middle_w[:, :1].clip(0)
+    swings_w = (changes_w - median_w).clip(-max_w, draws_w.clip(0, max_w))
     return compute_moved_power(swings_w * is_scarce, np.zeros(len(changes_w), np.int64))
 
 

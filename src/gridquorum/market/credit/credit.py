@@ -92,10 +92,10 @@ def record_failure(
             compute_moved_power((draws_w - sign * traded_w) * is_scarce, sign * corrected_w),
             # Nor is it a need if a store charges for another scarce interval.
             compute_moved_power(draws_w * is_scarce, zeros_w),
-            compute_outage_moves(draws_w - sign * traded_w, draws_w, is_scarce),
         )
     )
     rises_w, falls_w = moves_w.max(0).clip(0), (-moves_w).max(0).clip(0)
+    outage_moves_w = (compute_outage_moves(draws_w - sign * traded_w, draws_w, is_scarce) - rises_w).clip(0)
     is_in_zone = topology.tree.find_subtree_sites(get_node(failure.feeder))[:, market]
     unmoved_w = (sign * imbalances_w + (falls_w - rises_w)[is_in_zone].sum(0)) * is_scarce[is_in_zone].any(0)
 
@@ -107,7 +107,7 @@ def record_failure(
             imbalance_w,
             sign * (draws_w - rises_w)[:, offset],
             traded_w[:, offset],
-            held_w[:, market, offset].astype(np.int64),
+            held_w[:, market, offset] - sign * outage_moves_w[:, offset],
             failure.feeder,
             is_secondary,
             tuple(np.flatnonzero(rises_w[:, offset] * is_secondary).tolist()),
