@@ -31,6 +31,7 @@ from gridquorum.validator.batches.pool import PooledBatch
 
 # From a proposal until its round opens, and from then until the leader has a punctual bid.
 CONSENSUS_MS, ANSWER_MS = 20, 35
+RELAY_COUNT = 31
 
 
 class TimedDistrict(InProcessDistrict):
@@ -48,7 +49,9 @@ class TimedDistrict(InProcessDistrict):
         if (open_round := market.get_open_round(self.state)) is None:
             return super()._choose_block_time_ms(end_ms)
         opened_ms = self.time_ms + CONSENSUS_MS
-        self._collection = collection = Collection(open_round, opened_ms, self._collection, len(self.agents))
+        self._collection = collection = Collection(
+            open_round, opened_ms, self._collection, len(self.agents), RELAY_COUNT
+        )
         for due_ms, entry in sorted(self._queue, key=lambda item: item[0]):
             if isinstance(bid := entry.payload, Bid) and due_ms <= collection.window_end_ms:
                 bidders = {(bid.solve, bid.round, bid.view): {bid.site}}

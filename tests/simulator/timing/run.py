@@ -4,7 +4,7 @@ from itertools import cycle
 from random import Random
 from typing import NamedTuple
 
-from benchmarks.faults import MIXED_MODES
+from benchmarks.faults import MIXED_MODES, MOBILE_ROUND_TRIP_MS, MOBILE_SHARE
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
 from tests.simulator.cluster import Settings, start_cluster
 from tests.simulator.scripting import FOREVER_MS
@@ -30,6 +30,7 @@ MODES = (
     "forge",
     "mix",
     "silent-site",
+    "mobile-sites",
     "overload",
 )
 SITES_PER_VALIDATOR = 3
@@ -51,6 +52,9 @@ def start_fault(cluster, mode):
     indexes = tuple((first_index + offset) % committee.size for offset in range(committee.max_faulty))
     if mode == "silent-site":
         cluster.sites[-1].is_silent = True
+    elif mode == "mobile-sites":
+        for site in cluster.random.sample(cluster.sites, round(MOBILE_SHARE * len(cluster.sites))):
+            site.link_delay_ms = cluster.random.uniform(*MOBILE_ROUND_TRIP_MS)
     elif mode == "overload":
         for host in cluster.hosts:
             host.cost_factor *= OVERLOAD_FACTOR

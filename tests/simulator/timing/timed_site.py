@@ -61,6 +61,7 @@ class TimedSite:
     def __init__(self, cluster, index):
         self.key = get_key("site", index)
         self.is_silent = False
+        self.link_delay_ms = 0.0
         self.client = None
         self._cluster = cluster
         self._index = index
@@ -83,7 +84,7 @@ class TimedSite:
         bid = Bid(self._index, solve.solve, solve.round, power_w, view=solve.view)
         entry = sign_entry(bid, self.key, cluster.committee.district)
         step_ms = self._step_ms * cluster.random.lognormvariate(0, NOISE_SIGMA)
-        cluster.scheduler.call_later(step_ms, self.client.submit_bid, entry)
+        cluster.scheduler.call_later(step_ms + self.link_delay_ms, self.client.submit_bid, entry)
 
 
 @contextmanager

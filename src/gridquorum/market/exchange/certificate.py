@@ -305,9 +305,9 @@ def is_imbalance_negligible(
     )
 
 
-def find_wide_sites(width_w: Int64Array) -> Mask:
+def find_wide_sites(width_w: Int64Array, divisor: int = WIDE_SITE_DIVISOR) -> Mask:
     """`width_w` and the result are by site and market."""
-    return np.asarray((WIDE_SITE_DIVISOR * width_w >= width_w.sum(0)) & (width_w > 0))
+    return np.asarray((divisor * width_w >= width_w.sum(0)) & (width_w > 0))
 
 
 def find_influential_sites(

@@ -12,6 +12,7 @@ from gridquorum.market.core.arrays import Mask, SiteRows
 from gridquorum.market.core.schedule import Correction, Plan
 from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.credit.ranges import measure_range
+from gridquorum.market.exchange.certificate import find_wide_sites
 from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.admission import BidTable
@@ -40,6 +41,8 @@ from gridquorum.protocol.units import Int64Array
 RETURN_ROUND_COUNT: Final = 8
 # A denier with at most this fraction of each market's widths has cost time, but cannot have moved a price.
 TINY_WIDTH_DIVISOR: Final = 512
+# A site with this fraction of a market's widths is worth a whole collection window.
+MAJOR_SITE_DIVISOR: Final = 128
 
 
 class FirstValues(Struct, frozen=True):
@@ -336,6 +339,12 @@ class Solve(Struct, frozen=True, dict=True):
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
         return frozenset(np.flatnonzero(self.tracker.find_awaited_sites(self.stage)).tolist())
+
+    @cached_property
+    def major_sites(self) -> frozenset[int]:
+        """A round awaits a LAGGING site only if it needs that site's answer."""
+        is_major = find_wide_sites(self.bids.bounds_w.sum(2), MAJOR_SITE_DIVISOR).any(1)
+        return frozenset(np.flatnonzero(is_major | self.tracker.find_sites(SiteState.LAGGING)).tolist())
 
     def is_bid_pending(self, bid: Bid) -> bool:
         return (

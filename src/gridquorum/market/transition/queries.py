@@ -25,6 +25,8 @@ class OpenRound(NamedTuple):
     awaited_sites: frozenset[int]
     # Of the block that opened it.
     view: int = 0
+    # The sites that are worth a whole collection window each. None stands for all.
+    major_sites: frozenset[int] | None = None
 
 
 def get_request(state: State, site: int) -> Inclusion | None:
@@ -41,7 +43,13 @@ def get_asked_sites(state: State) -> Collection[int]:
 def get_open_round(state: State) -> OpenRound | None:
     if (solve := state.solve) is None:
         return None
-    return OpenRound(solve.number, solve.round, solve.awaited_sites, state.round_views.open_view)
+    return OpenRound(
+        solve.number,
+        solve.round,
+        solve.awaited_sites,
+        state.round_views.open_view,
+        major_sites=solve.major_sites,
+    )
 
 
 def get_missed_round_counts(state: State) -> dict[int, int]:

@@ -3,10 +3,16 @@
 The window is set by the pace of the majority, so no site or relay can stretch it, not even by answering
 just before it ends. They could still use all of it in every round. So the waits beyond a shorter window
 add up over a solve, and a long solve that exceeds their budget continues with that shorter window.
+
+That window is for a relay's share of the sites, or for a *major* site, which the market names. The last few
+*minor* sites get a part of it, in proportion to their number. A minor site that keeps missing its rounds is
+*slow*, and the round does not *need* it until a bid of it is in time again. Late bids count in any case.
+Validators may disagree on who is slow, so the deadlines by which they judge a leader ignore both rules.
 """
 
 from collections import defaultdict, deque
 from collections.abc import Iterable, Set
+from math import inf
 from typing import Final, NamedTuple
 
 from gridquorum import market
@@ -52,6 +58,11 @@ TIMELY_WINDOW_SHARE: Final = 2 / 3
 _RELAY_WINDOW_RULE: Final = _WindowRule(0.5, 0.5, SLACK_MS / 2)
 MIN_LATE_BID_COUNT: Final = 3
 MIN_LATE_BIDS_PER_TIMELY_BID: Final = 8
+# The least that the last minor sites get: this share of the time so far, and the slack.
+MIN_TAIL_FACTOR: Final = 0.125
+MIN_TAIL_SLACK_MS: Final = SLACK_MS / 2
+# A minor site is slow once it has missed this many rounds in a row.
+SLOW_MISS_COUNT: Final = 2
 _NO_SITES: Final[Set[int]] = frozenset()
 
 
@@ -62,6 +73,7 @@ class Collection:
         now_ms: float,
         previous: "Collection | None" = None,
         site_count: int = 0,
+        relay_count: int = 1,
     ) -> None:
         """`site_count` is the district's, also if the round asks few of them."""
         self.round_id: RoundId = (open_round.solve, open_round.round)
@@ -70,13 +82,24 @@ class Collection:
             (*self.round_id, open_round.view),
             (*self.round_id, 0),
         )
-        self.awaited_sites = open_round.awaited_sites
-        self.missing_sites = set(open_round.awaited_sites)
+        self._relay_count = relay_count
+        self._major_sites = (
+            open_round.awaited_sites if open_round.major_sites is None else open_round.major_sites
+        )
         # The leader cannot propose before the block that opened the round is finalized.
         self.opened_ms = self.finalized_ms = now_ms
         self._excess_wait: float = 0.0
+        # By site: the consecutive rounds of this solve that it has missed.
+        self._miss_counts: dict[int, int] = {}
         if previous is not None and previous.round_id[0] == open_round.solve:
             self._excess_wait = previous._sum_excess_wait()
+            self._miss_counts = previous._count_misses()
+        self.awaited_sites = open_round.awaited_sites
+        self.needed_sites = self._remove_slow_sites(open_round.awaited_sites)
+        # Of the needed sites, and of all awaited ones.
+        self.missing_sites, self._unheard_sites = set(self.needed_sites), set(self.awaited_sites)
+        # When the latest needed site's bid came.
+        self._latest_needed_ms = now_ms
         self.is_long_solve = open_round.round >= LONG_SOLVE_ROUND
         self._is_short = self.is_long_solve and self._excess_wait > MAX_EXCESS_WAIT
         self._added_slack_ms = max(SLACK_MS_PER_SITE * site_count - SLACK_MS, 0.0)
@@ -98,13 +121,17 @@ class Collection:
         # The last arguments and result of `find_missing`.
         self._selected_digests: set[Digest] = set()
         self._unselected_sites: set[int] | None = None
-        self._relay_end_ms = self._full_end_ms
+        self._relay_end_ms = self._tail_end_ms = self._full_end_ms
         # By relay, its bids for this round that came in time and late, with those that another has delivered.
         self._timely_bid_counts: defaultdict[int, int] = defaultdict(int)
         self._late_bid_counts: defaultdict[int, int] = defaultdict(int)
 
     @property
     def window_end_ms(self) -> float:
+        return min(self._majority_end_ms, self._tail_end_ms)
+
+    @property
+    def _majority_end_ms(self) -> float:
         return self._short_end_ms if self._is_short else self._full_end_ms
 
     @property
@@ -120,7 +147,8 @@ class Collection:
     @property
     def end_ms(self) -> float:
         """When the leader could propose, if it has received what this validator has."""
-        return max(min(self._get_completion_ms(), self.proposal_deadline_ms), self.finalized_ms)
+        deadline_ms = self._add_acknowledgement_wait(self._majority_end_ms)
+        return max(min(self._get_completion_ms(), deadline_ms), self.finalized_ms)
 
     def is_for(self, open_round: market.OpenRound) -> bool:
         return self.request_ids[0] == (open_round.solve, open_round.round, open_round.view)
@@ -136,17 +164,25 @@ class Collection:
             return
         counts = self._timely_bid_counts if now_ms <= self._relay_end_ms else self._late_bid_counts
         counts[pooled.batch.relay] += len(bidders)
-        if not (sites := self.missing_sites.intersection(bidders)):
+        if self._miss_counts and now_ms <= self._get_timely_end_ms():
+            for site in self._miss_counts.keys() & bidders:
+                del self._miss_counts[site]
+        if not (sites := self._unheard_sites.intersection(bidders)):
             return
         # A step that commits a block and then publishes a batch has read its clock before both.
         now_ms = max(now_ms, self.opened_ms)
-        self.missing_sites -= sites
+        self._unheard_sites -= sites
         self._arrivals.append(_Arrival(now_ms, pooled.batch.relay, sites))
         self.unchecked_batches.append((pooled, len(sites)))
         self.unchecked_site_count += len(sites)
-        heard_count = len(self.awaited_sites) - len(self.missing_sites)
+        heard_count = len(self.awaited_sites) - len(self._unheard_sites)
         while self._pending_rules and heard_count >= self._pending_rules[-1].share * len(self.awaited_sites):
             self._apply_rule(self._pending_rules.pop(), now_ms)
+        if not self.missing_sites.isdisjoint(sites):
+            self.missing_sites -= sites
+            self._latest_needed_ms = now_ms
+            end_ms = self._compute_tail_end_ms(self.missing_sites, now_ms, self._majority_end_ms)
+            self._tail_end_ms = min(self._tail_end_ms, end_ms) if self.missing_sites else self._tail_end_ms
 
     def take_unchecked_batch(self) -> tuple[PooledBatch, int]:
         pooled, site_count = self.unchecked_batches.popleft()
@@ -154,10 +190,13 @@ class Collection:
         return pooled, site_count
 
     def find_missing(self, batches: Iterable[PooledBatch]) -> Set[int]:
-        """The result is valid until the next call. A leader calls this in each step, with more batches."""
+        """Return the needed sites that `batches` lack. The result is valid until the next call.
+
+        A leader calls this in each step, with more batches.
+        """
         by_digest = {pooled.batch.digest: pooled for pooled in batches}
         if self._unselected_sites is None or not self._selected_digests <= by_digest.keys():
-            self._unselected_sites, self._selected_digests = set(self.awaited_sites), set()
+            self._unselected_sites, self._selected_digests = set(self.needed_sites), set()
         for digest in by_digest.keys() - self._selected_digests:
             self._unselected_sites.difference_update(self.get_bidders(by_digest[digest]))
             self._selected_digests.add(digest)
@@ -175,9 +214,16 @@ class Collection:
     def find_omitted_relays(self, missing_sites: Set[int]) -> set[int]:
         """Return the relays that delivered a timely bid of one of the sites that a block lacks.
 
-        In a long solve the leader's window may be the short one, although this one is full.
+        In a long solve the leader's window may be the short one, although this one is full. And it has
+        ended sooner if only `missing_sites` were left, and those are few and minor.
         """
+        if not missing_sites:
+            return set()
         end_ms = self._short_end_ms if self.is_long_solve else self._full_end_ms
+        times_ms = (
+            item.time_ms for item in self._arrivals if (item.sites & self.needed_sites) - missing_sites
+        )
+        end_ms = self._compute_tail_end_ms(missing_sites, max(times_ms, default=self.opened_ms), end_ms)
         deadline_ms = self.opened_ms + TIMELY_WINDOW_SHARE * (end_ms - self.opened_ms)
         return {
             relay
@@ -194,16 +240,43 @@ class Collection:
         if rule is not _SHORT_WINDOW_RULE:
             self._full_end_ms = min(self._full_end_ms, end_ms + self._added_slack_ms)
 
+    def _compute_tail_end_ms(self, sites: Set[int], now_ms: float, end_ms: float) -> float:
+        """Return when a window that lasts until `end_ms` ends, if only `sites` are missing from `now_ms` on."""
+        relay_share = self._relay_count * len(sites) / max(len(self.needed_sites), 1)
+        if relay_share >= 1 or not self._major_sites.isdisjoint(sites):
+            return end_ms
+        min_wait_ms = MIN_TAIL_FACTOR * (now_ms - self.opened_ms) + MIN_TAIL_SLACK_MS
+        return min(now_ms + max(relay_share * (end_ms - now_ms), min_wait_ms), end_ms)
+
+    def _remove_slow_sites(self, sites: frozenset[int]) -> frozenset[int]:
+        """A quick minority must not set the others' pace."""
+        slow_sites = {site for site, count in self._miss_counts.items() if count >= SLOW_MISS_COUNT}
+        slow_sites = (slow_sites & sites) - self._major_sites
+        return sites - slow_sites if 0 < 2 * len(slow_sites) < len(sites) else sites
+
+    def _get_timely_end_ms(self) -> float:
+        """Return until when the round would have waited for one more minor site."""
+        if self.missing_sites:
+            return self.window_end_ms
+        return self._compute_tail_end_ms(_NO_SITES, self._latest_needed_ms, self._majority_end_ms)
+
+    def _count_misses(self) -> dict[int, int]:
+        """Return `_miss_counts` after this round."""
+        late_sites = (item.sites for item in self._arrivals if item.time_ms > self.window_end_ms)
+        missed_sites = self.missing_sites.union(*late_sites) & self.needed_sites
+        return self._miss_counts | {site: self._miss_counts.get(site, 0) + 1 for site in missed_sites}
+
     def _add_acknowledgement_wait(self, end_ms: float) -> float:
         return end_ms + (end_ms - self.opened_ms) / 4
 
     def _get_completion_ms(self) -> float:
-        return self._arrivals[-1].time_ms if self._arrivals and not self.missing_sites else float("inf")
+        return self._arrivals[-1].time_ms if self._arrivals and not self._unheard_sites else inf
 
     def _sum_excess_wait(self) -> float:
         """Return the solve's total after this round. Once it exceeds the budget, it no longer falls."""
         if self._is_short:
             return self._excess_wait
-        wait_ms = min(self._get_completion_ms(), self._full_end_ms) - self.opened_ms
+        completion_ms = self._latest_needed_ms if self._arrivals and not self.missing_sites else inf
+        wait_ms = min(completion_ms, self.window_end_ms) - self.opened_ms
         excess_wait = min(wait_ms / (self._short_end_ms - self.opened_ms) - 1, _MAX_ROUND_EXCESS_WAIT)
         return max(self._excess_wait + excess_wait, 0.0)

@@ -335,7 +335,9 @@ class Dissemination:
         return fill_block(self.pool.batches.values(), self.collection, self._limits)
 
     def _create_collection(self, open_round: market.OpenRound, now_ms: float) -> Collection:
-        collection = Collection(open_round, now_ms, self.collection, self._limits.site_count)
+        collection = Collection(
+            open_round, now_ms, self.collection, self._limits.site_count, self._committee.size
+        )
         for pooled in self.pool.batches.values():
             collection.add(pooled, now_ms)
         return collection

@@ -299,8 +299,8 @@ class Relay:
 
         def is_awaited(site: int) -> bool:
             has_bid = self._latest_requests.get(site) in collection.request_ids
-            return site in collection.awaited_sites and not has_bid
+            return site in collection.needed_sites and not has_bid
 
         if not (self._awaited_site in self.sites and is_awaited(self._awaited_site)):
             self._awaited_site = max(filter(is_awaited, self.sites), default=-1)
-        return self._awaited_site < 0 and not self.sites.isdisjoint(collection.awaited_sites)
+        return self._awaited_site < 0 and not self.sites.isdisjoint(collection.needed_sites)
