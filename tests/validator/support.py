@@ -6,7 +6,7 @@ from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.outcome import Reason, Rejection
 
 # Any key may bid for any site.
-STATE = SimpleNamespace(roster=SimpleNamespace(is_bidding_key=lambda site, key: True))
+STATE = SimpleNamespace(solve=None, roster=SimpleNamespace(is_bidding_key=lambda site, key: True))
 
 
 def create_block(batches=(), time_ms=0, closes_round=False, is_rejected=False):

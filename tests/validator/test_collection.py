@@ -121,3 +121,61 @@ def test_bid_for_an_abandoned_block_does_not_end_the_wait_for_its_site():
     batch.bidders = {(1, 2, 9): {0}, (1, 2, 0): {1}, (1, 2, 8): {2}}
     collection.add(batch, 0)
     assert collection.missing_sites == collection.find_missing([batch]) == {2}
+
+
+MAJOR_SITE, MINOR_SITE, RELAY_COUNT = 0, 1, 31
+
+
+def collect_without(site_count, sites, previous=None):
+    """All other sites answer after QUICK_MS."""
+    awaited_sites = frozenset(range(site_count))
+    round_number = previous.round_id[1] + 1 if previous else 1
+    open_round = OpenRound(1, round_number, awaited_sites, major_sites=frozenset({MAJOR_SITE}))
+    collection = Collection(open_round, 0.0, previous, site_count, RELAY_COUNT)
+    collection.add(create_batch(collection, 0, awaited_sites - set(sites)), QUICK_MS)
+    return collection
+
+
+@pytest.mark.parametrize("site_count", [400, 4000, 40_000])
+def test_only_a_major_site_or_a_relays_share_gets_the_whole_window(site_count):
+    relay_sites = range(1, 2 + site_count // RELAY_COUNT)
+    minor, major, relay = (
+        collect_without(site_count, item) for item in ([MINOR_SITE], [MAJOR_SITE], relay_sites)
+    )
+    assert minor.window_end_ms <= QUICK_MS + SLACK_MS
+    assert major.window_end_ms == relay.window_end_ms >= 1.75 * QUICK_MS + SLACK_MS
+    assert (minor.end_ms, minor.due_ms) == (major.end_ms, major.due_ms)
+
+
+@pytest.mark.parametrize(("site", "is_needed"), [(MINOR_SITE, False), (MAJOR_SITE, True)])
+def test_minor_site_that_keeps_missing_rounds_is_not_needed(site, is_needed):
+    first = collect_without(400, [site])
+    second = collect_without(400, [site], first)
+    third = collect_without(400, [site], second)
+    assert second.missing_sites == {site}
+    assert third.missing_sites == third.find_missing([create_batch(third, 0, set(range(400)) - {site})])
+    assert bool(third.missing_sites) == is_needed
+    assert (third.end_ms, third.due_ms) == (first.end_ms, first.due_ms)
+
+
+@pytest.mark.parametrize(("delay_ms", "is_needed"), [(5.0, True), (30.0, False)])
+def test_slow_site_is_needed_again_after_a_timely_bid(delay_ms, is_needed):
+    collection = None
+    for _ in range(3):
+        collection = collect_without(400, [MINOR_SITE], collection)
+    collection.add(create_batch(collection, 1, [MINOR_SITE]), QUICK_MS + delay_ms)
+    assert (MINOR_SITE in collect_without(400, [], collection).needed_sites) == is_needed
+
+
+def test_slow_majority_stays_needed():
+    collection = None
+    for _ in range(4):
+        collection = collect_without(400, range(100, 400), collection)
+    assert len(collection.needed_sites) == 400
+
+
+@pytest.mark.parametrize(("site", "expected_relays"), [(MINOR_SITE, set()), (MAJOR_SITE, {1})])
+def test_bid_that_misses_the_leaders_wait_for_minor_sites_is_not_omitted(site, expected_relays):
+    leader, follower = collect_without(400, [MINOR_SITE]), collect_without(400, [site])
+    follower.add(create_batch(follower, 1, [site]), leader.window_end_ms + 0.1)
+    assert follower.find_omitted_relays({site}) == expected_relays

@@ -13,7 +13,7 @@ from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
-from gridquorum.validator.batches.relay import Relay, is_obsolete
+from gridquorum.validator.batches.relay import MAX_LATE_BID_DELAY_MS, Relay, is_obsolete
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
@@ -119,3 +119,25 @@ def test_batch_declares_its_forged_bids_whenever_they_are_checked(lanes):
     assert unchecked_count == (0 if lanes == NO_LANES else len(bids) - 1)
     assert len(batch.entries) == len(bids)
     assert {batch.entries[index] for index in batch.forged_indexes} == set(bids[:2])
+
+
+@pytest.mark.parametrize(("has_prompt_bid", "expected_ms"), [(True, 60), (False, 10 + MAX_LATE_BID_DELAY_MS)])
+def test_late_bid_leaves_with_the_next_batch(has_prompt_bid, expected_ms):
+    district = District(SITE_COUNT)
+    district.open_solve()
+    # Its site is heard, but never in time, so no round awaits it.
+    late_bid, *bids = district.create_bids()
+    for _ in range(2):
+        district.commit(bids)
+        previous_bid, (late_bid, *bids) = late_bid, district.create_bids()
+        bids.append(previous_bid)
+    relay = Relay(0, SignatureCache(district.genesis.fingerprint, 1), Limits(SITE_COUNT, 4))
+    relay.sites = {0, 1}
+    collection = Collection(market.get_open_round(district.state), 0)
+    arrivals = {10: previous_bid} | ({60: bids[0]} if has_prompt_bid else {})
+    for now_ms in range(round(expected_ms) + 1):
+        if bid := arrivals.get(now_ms):
+            relay.submit(bid, bid.public_key, district.state, now_ms, 0)
+        relayed = take_batch(relay, collection, now_ms)
+        assert (relayed is not None) == (now_ms == expected_ms)
+    assert set(relayed.batch.entries) == set(arrivals.values())

@@ -1,6 +1,6 @@
 """Collects clients' entries into this validator's batches.
 
-Bids leave as they come. All other entries pass a window, which only finalized blocks reopen, and which is
+Bids leave as they come, and late ones with the next batch. All other entries pass a window, which only finalized blocks reopen, and which is
 narrow during a solve. However long an outage lasts, its backlog therefore waits here and at the clients,
 while the pools hold one ordinary block. In a large district, whose readings take seconds to check, the other
 entries have batches of their own, and wait for the end of a solve unless it is a long one.
@@ -39,6 +39,9 @@ BATCH_DELAY_MS: Final = 10.0
 MAX_BATCH_DELAY_MS: Final = 30.0
 # Both grow with a round that is older than this, or a round of seconds would exhaust the batch limits.
 UNSCALED_ROUND_MS: Final = 100.0
+# A late bid that no round awaits waits this long for the next round's batch. One of its own would seldom reach
+# an earlier block, and would spoil the followers' prediction of it.
+MAX_LATE_BID_DELAY_MS: Final = 100.0
 # The delay while an earlier batch awaits its block, so that the window's batches last until that block.
 FOLLOWING_BATCH_DELAY_MS: Final = 200.0
 # During a solve, other entries wait this long for the bids of a full round. A batch of their own would cost
@@ -75,6 +78,16 @@ def is_obsolete(entry: Entry, state: market.State) -> bool:
     return bid.site < solve.site_count and bid.round < int(solve.tracker.heard_rounds[bid.site])
 
 
+def _is_late(bid: Bid, state: market.State) -> bool:
+    """Whether `bid` answers an earlier round, and the open one does not await its site."""
+    solve = state.solve
+    return (
+        solve is not None
+        and (bid.solve, bid.round) < (solve.number, solve.round)
+        and bid.site not in solve.awaited_sites
+    )
+
+
 def _is_chargeable_to_signer(entry: Entry, state: market.State) -> bool:
     """Anyone can generate keys. A ResendRequest is never forwarded, and the state cannot show it stale."""
     return (
@@ -96,6 +109,8 @@ class Relay:
         self._budget = limits.create_relay_budget(burst_factor=1)
         self._bids, self._others = FairQueue(index), FairQueue(index)
         self._first_bid_ms = self._latest_bid_ms = self._first_other_ms = 0.0
+        # If so, `_first_bid_ms` is that of a late bid, and otherwise that of the first other one.
+        self._has_only_late_bids = False
         self._latest_requests: dict[int, RequestId] = {}
         self._awaited_site = -1
         self._last_round_ms = -inf
@@ -247,9 +262,10 @@ class Relay:
         return RelayedBatch(batch, [item.authenticator for item in items])
 
     def _record_bid(self, bid: Bid, key: PublicKey, state: market.State, now_ms: float) -> None:
-        if len(self._bids) == 1:
-            self._first_bid_ms = now_ms
-        if bid.site in self.sites and state.roster.get_site(key) == bid.site:
+        is_late = _is_late(bid, state)
+        if len(self._bids) == 1 or (self._has_only_late_bids and not is_late):
+            self._first_bid_ms, self._has_only_late_bids = now_ms, is_late
+        if not is_late and bid.site in self.sites and state.roster.get_site(key) == bid.site:
             if self._latest_requests.get(bid.site) != (bid.solve, bid.round, bid.view):
                 self._latest_bid_ms = now_ms
             self._latest_requests[bid.site] = (bid.solve, bid.round, bid.view)
@@ -283,7 +299,13 @@ class Relay:
     def _get_bid_deadline_ms(self, collection: Collection | None) -> float:
         if collection is None:
             return self._first_bid_ms + BATCH_DELAY_MS
-        if len(self._bids) >= MAX_BATCH_ENTRY_COUNT or self._has_all_bids(collection):
+        if len(self._bids) >= MAX_BATCH_ENTRY_COUNT:
+            return self._first_bid_ms
+        lacks_bid = self._lacks_bid(collection)
+        if self._has_only_late_bids:
+            is_due = self._first_bid_ms <= collection.opened_ms and not lacks_bid
+            return self._first_bid_ms + (0 if is_due else MAX_LATE_BID_DELAY_MS)
+        if not (lacks_bid or self.sites.isdisjoint(collection.needed_sites)):
             return self._first_bid_ms
         scale = max((self._first_bid_ms - collection.opened_ms) / UNSCALED_ROUND_MS, 1.0)
         # A slow site must not make the bids that share its batch miss the window.
@@ -294,7 +316,7 @@ class Relay:
             self._first_bid_ms + BATCH_DELAY_MS, min(self._latest_bid_ms + scale * BATCH_DELAY_MS, limit_ms)
         )
 
-    def _has_all_bids(self, collection: Collection) -> bool:
+    def _lacks_bid(self, collection: Collection) -> bool:
         """Runs after every bid, so it first tries the site that was awaited the last time."""
 
         def is_awaited(site: int) -> bool:
@@ -303,4 +325,4 @@ class Relay:
 
         if not (self._awaited_site in self.sites and is_awaited(self._awaited_site)):
             self._awaited_site = max(filter(is_awaited, self.sites), default=-1)
-        return self._awaited_site < 0 and not self.sites.isdisjoint(collection.needed_sites)
+        return self._awaited_site >= 0
