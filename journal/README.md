@@ -121,6 +121,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The baseline](baseline.md)
 - [Where a re-solve's time goes](where-the-time-goes.md)
+- [Where the time goes with slow, silent and lying sites](rough-sites.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Round latency](round-latency.md)
 - [The work of a block](block-work.md)

@@ -1,0 +1,63 @@
+# Where the time goes with slow, silent and lying sites
+
+A tester, a model, found that re-solves took 38 s in a district whose healthy ones took 0.5 s. No benchmark had slow, silent and lying sites together, so `benchmarks.resolve --site-faults rough` now has:
+
+| Share | Sites |
+| --- | --- |
+| 10% | Answer 60 to 300 ms late, as on 4G, and 2% of those answers 500 ms later still |
+| 1% | Are among the smallest quarter, and answer 2 to 6 s late |
+| 3% | Are silent from the first roll on |
+| 2% | Attack, each in another of twelve modes |
+
+The tester's congested district was not kept. Generated districts have mostly linear costs already, and their warm solves take 8 to 21 rounds. `--feeder-limits`, `--nested-feeders` and `--flat` did not raise that, so `--congested` limits
+every feeder. Its warm solves took 11 to 31 rounds with two seeds, and its cold ones 50 to 230.
+
+## Before
+
+These are 400 sites and 31 validators on an idle machine with 32 cores (AMD EPYC), at commit 191788b9, with `--steps-per-interval 4`. Each row is one run.
+
+| District | Triggers | To a schedule, p50 / slowest | Certified within 30 s | Time spent solving |
+| --- | --- | --- | --- | --- |
+| Plain, seed 1, `--minutes 4.5` | 4 | 13.9 / 21.5 s | 2 | 45% |
+| Plain, seed 2, `--minutes 1` | 1 | 38.1 s | 0; after 67 s | 94% |
+| Congested, seed 1, `--minutes 4.5` | | Stopped after 240 s. In one process, every roll and request of this seed fails. | | |
+| Congested, seed 2, `--minutes 1` | 1 | 19.1 s | 0; after 43 s | 71% |
+
+**The limit** is the healthy 0.5 s if no slow site matters. If each of 15 rounds must await a 4G site of 300 ms, it is 4.5 s.
+
+### For whom the rounds waited
+
+A round is charged to the slowest class of site that it awaits. With punctual sites beside it, the collection window ends the round; without them, the round is *paced* and lasts up to 2 s.
+The first pair of columns is the real run of seed 1. The others are `benchmarks.slow_sites --sites 400` with seeds 1 to 4, in which a healthy round takes 55 ms.
+
+| Slowest awaited site | Rounds of mean ms | Time | Plain, simulated | Time | Congested, simulated | Time |
+| --- | --- | --- | --- | --- | --- | --- |
+| Small and late, alone | 91 of 1,507 | 89% | 203 of 2,020 | 84% | 285 of 2,007 | 77% |
+| Small and late, among punctual sites | 56 of 121 | 4% | 254 of 105 | 5% | 569 of 99 | 8% |
+| 4G, among punctual sites | 64 of 110 | 5% | 184 of 107 | 4% | 365 of 96 | 5% |
+| Silent | 17 of 141 | 2% | 72 of 120 | 2% | 89 of 209 | 2% |
+| Lying | 6 of 96 | 0% | 170 of 131 | 5% | 700 of 86 | 8% |
+| Punctual | 0 | | 12 of 55 | 0% | 0 | |
+
+The simulated runs had a p50 / slowest of 18.7 / 25.2 s and 13.4 / 144 s until a schedule. Of their 16 and 10 triggers, 8 and 2 had a certified plan within 30 s.
+
+### A round by phase
+
+`benchmarks.timeline run` with seed 2 gave these means in ms from a round's opening, as plain / congested. The last three columns are a validator's time in that phase, up to the 90%.
+
+| Phase | Half | 90% | Last | Computing and sending | No core | Waiting |
+| --- | --- | --- | --- | --- | --- | --- |
+| Sites: last bid signed | 17 / 29 | 25 / 38 | 30 / 44 | | | |
+| Own sites' bids relayed | 27 / 42 | 46 / 54 | 338 / 63 | 14 / 22 | 5 / 9 | 3 / 4 |
+| Proposal received and executed | 796 / 633 | 801 / 638 | 806 / 643 | 78 / 103 | 31 / 25 | 645 / 462 |
+| Vote sent | 802 / 637 | 808 / 643 | 813 / 650 | 4 / 4 | 1 / 0 | 0 / 0 |
+| Next round opened | 810 / 645 | 818 / 653 | 825 / 664 | 7 / 7 | 1 / 0 | 2 / 3 |
+
+The median round took 149 and 171 ms, and the slowest 1% over 2.1 s. Disks took about 1 ms. The last relay is the one whose slow site a paced round awaits.
+
+So the machines mostly waited, for the sites that matter least:
+
+1. Rounds that await only the four small late sites take nine tenths of the time.
+2. Nearly every other round awaits some site that will miss it, and so takes twice a healthy round.
+3. A site that was heard in the last solve and is silent now keeps a solve open for the grace period of 2 s.
+4. With some seeds, late agents request ten more solves after each trigger, or one silent site denies every certificate.
