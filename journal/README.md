@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Safety review](safety-review.md)
 - [Dissemination of bids](dissemination.md)
 - [Five message delays a round](five-delays.md)
+- [The last sites of a round](collection-tail.md)
 - [Validators that are down, and one lateness budget](down-validators.md)
 - [Slow validators, and lost packets](slow-validators.md)
 - [Timeouts that follow the round trip](round-trip-timeouts.md)
