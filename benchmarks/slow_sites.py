@@ -8,6 +8,7 @@ local solves take a fixed time. No schedule is checked.
 
 import argparse
 import logging
+import math
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -52,11 +53,17 @@ class TimedDistrict(InProcessDistrict):
         self._collection = collection = Collection(
             open_round, opened_ms, self._collection, len(self.agents), RELAY_COUNT
         )
+        completion_ms = math.inf
         for due_ms, entry in sorted(self._queue, key=lambda item: item[0]):
-            if isinstance(bid := entry.payload, Bid) and due_ms <= collection.window_end_ms:
+            # The validators see the bids that come while the block is under way.
+            if due_ms > min(completion_ms, collection.window_end_ms) + CONSENSUS_MS:
+                break
+            if isinstance(bid := entry.payload, Bid):
                 bidders = {(bid.solve, bid.round, bid.view): {bid.site}}
                 collection.add(PooledBatch(Batch(0, 0, ()), 0, 0, True, bidders, due_ms), due_ms)
-        return round(min(collection.end_ms, collection.window_end_ms))
+                if not collection.missing_sites:
+                    completion_ms = min(completion_ms, max(due_ms, opened_ms))
+        return round(min(completion_ms, collection.window_end_ms))
 
     def _record_block(self, block, transition):
         self.waits.record_state(transition.state)
