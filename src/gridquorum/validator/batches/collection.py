@@ -241,7 +241,7 @@ class Collection:
             self._full_end_ms = min(self._full_end_ms, end_ms + self._added_slack_ms)
 
     def _compute_tail_end_ms(self, sites: Set[int], now_ms: float, end_ms: float) -> float:
-        """Return when a window that lasts until `end_ms` ends, if only `sites` are missing from `now_ms` on."""
+        """Return the end of a window that would last until `end_ms`, if only `sites` are missing now."""
         relay_share = self._relay_count * len(sites) / max(len(self.needed_sites), 1)
         if relay_share >= 1 or not self._major_sites.isdisjoint(sites):
             return end_ms

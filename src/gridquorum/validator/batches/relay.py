@@ -1,6 +1,8 @@
 """Collects clients' entries into this validator's batches.
 
-Bids leave as they come, and late ones with the next batch. All other entries pass a window, which only finalized blocks reopen, and which is
+Bids leave as they come, and late ones with the next batch.
+
+All other entries pass a window, which only finalized blocks reopen, and which is
 narrow during a solve. However long an outage lasts, its backlog therefore waits here and at the clients,
 while the pools hold one ordinary block. In a large district, whose readings take seconds to check, the other
 entries have batches of their own, and wait for the end of a solve unless it is a long one.
@@ -39,8 +41,8 @@ BATCH_DELAY_MS: Final = 10.0
 MAX_BATCH_DELAY_MS: Final = 30.0
 # Both grow with a round that is older than this, or a round of seconds would exhaust the batch limits.
 UNSCALED_ROUND_MS: Final = 100.0
-# A late bid that no round awaits waits this long for the next round's batch. One of its own would seldom reach
-# an earlier block, and would spoil the followers' prediction of it.
+# A late bid that no round awaits waits this long for the next round's batch. One of its own would seldom
+# reach an earlier block, and would spoil the followers' prediction of it.
 MAX_LATE_BID_DELAY_MS: Final = 100.0
 # The delay while an earlier batch awaits its block, so that the window's batches last until that block.
 FOLLOWING_BATCH_DELAY_MS: Final = 200.0
