@@ -34,9 +34,10 @@ SITE_FAULT_HELP = (
     "mobile: a tenth of the sites are on 4G, and 5% of the agents are restarting at each trigger. "
     "slow-supplier: the largest supplier also takes 2 s to answer. "
     "rough: a tenth are on 4G, 1% are small and 2 to 6 s late, 3% are silent, and 2% lie. "
+    "rough-responsive: the same without the silent sites. "
     "late-site: the smallest site is 0.5 to 6 s late."
 )
-SiteFaults = Literal["none", "mobile", "slow-supplier", "rough", "late-site"]
+SiteFaults = Literal["none", "mobile", "slow-supplier", "rough", "rough-responsive", "late-site"]
 INTERVAL_MINUTES = 15
 MOBILE_SHARE, MOBILE_ROUND_TRIP_MS = 0.1, (60, 300)
 # With 1% loss each way, a request or its bid waits for a retransmission.
@@ -131,7 +132,7 @@ def create_site_events(scenario, load_steps, site_faults, seed):
     mobile_sites = draw_sites(MOBILE_SHARE)
     events = delay_sites(mobile_sites, MOBILE_ROUND_TRIP_MS)
     events.append(SiteSlow(mobile_sites, RETRANSMISSION_MS, MOBILE_LOSS_PROBABILITY, at_minute=0))
-    if site_faults == "rough":
+    if site_faults.startswith("rough"):
 
         def list_healthy_consumers():
             faulty_ids = {site for event in events for site in event.sites}
@@ -142,7 +143,8 @@ def create_site_events(scenario, load_steps, site_faults, seed):
         events.append(SiteSilent(draw_sites(SILENT_SHARE, list_healthy_consumers()), at_minute=0))
         modes = itertools.cycle(random.permutation(LYING_MODES).tolist())
         liars = draw_sites(LYING_SHARE, list_healthy_consumers())
-        return events + [SiteAttack((site,), next(modes), at_minute=0) for site in liars]
+        events += [SiteAttack((site,), next(modes), at_minute=0) for site in liars]
+        return [event for event in events if site_faults == "rough" or not isinstance(event, SiteSilent)]
     edges = [step.at_minute + offset for step in load_steps for offset in (0, step.duration_minutes)]
     events += [
         SiteSilent(draw_sites(RESTARTING_SHARE), at_minute=minute, duration_minutes=RESTART_MINUTES)
