@@ -1,10 +1,12 @@
 """When the launcher skips time."""
 
 import asyncio
-from unittest.mock import AsyncMock, Mock
+from functools import partial
+from unittest.mock import AsyncMock, Mock, call
 
 import pytest
 
+from gridquorum.simulation.launcher.injector import Injector
 from gridquorum.simulation.launcher.pacer import Pacer
 
 
@@ -40,3 +42,14 @@ def test_readings_are_signed_in_every_block_of_a_solve_or_backlog(is_solve_open,
     pacer._has_all_solves, pacer._handle_stall = lambda: recorder.height == 20, AsyncMock(return_value=None)
     asyncio.run(pacer.run())
     assert meters.advance.call_count == 20
+
+
+@pytest.mark.parametrize(("metered_ms", "expected_ms"), [(363_000, None), (368_000, 428_300)])
+def test_time_is_not_skipped_before_the_meters_have_reported_a_step(metered_ms, expected_ms):
+    meters, clock, fleet = Mock(time_ms=metered_ms), Mock(get_time_ms=lambda: 368_300), AsyncMock()
+    injector = Mock(_start_times_ms={}, _end_times_ms={}, _step_report_times_ms=[364_000, 368_000])
+    injector._clock, injector.list_due_times_ms = clock, partial(Injector.list_due_times_ms, injector)
+    pacer = Pacer(Mock(), 900_000, Mock(), fleet, meters, injector, Mock(), clock, Mock(), AsyncMock())
+    asyncio.run(pacer._skip(428_300))
+    assert fleet.set_time.await_args == (expected_ms and call(expected_ms))
+    meters.advance.assert_called_once()

@@ -104,11 +104,11 @@ class Injector:
             if report.end_minute is not None:
                 del self._start_times_ms[index]
 
-    def list_due_times_ms(self) -> Iterator[int]:
-        """Yield the simulated times that a skip must not pass."""
+    def list_due_times_ms(self, metered_ms: int) -> Iterator[int]:
+        """Yield the simulated times that a skip must not pass, if the meters have run until `metered_ms`."""
         yield from self._start_times_ms.values()
         yield from self._end_times_ms.values()
-        yield from (time_ms for time_ms in self._step_report_times_ms if time_ms > self._clock.get_time_ms())
+        yield from (time_ms for time_ms in self._step_report_times_ms if time_ms > metered_ms)
 
     def get_excused_sites(self) -> set[int]:
         """Return the sites that are not responsive and honest now."""

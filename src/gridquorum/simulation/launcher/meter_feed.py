@@ -41,6 +41,8 @@ class MeterFeed:
         self.physics = PhysicalDistrict(scenario, district, reading_period_ms)
         self.energy = EnergyLog(district.genesis)
         self.unsaved_count = self.broken_set_point_count = 0
+        # Of the latest `advance`.
+        self.time_ms = 0
         # Earlier readings are lost: the interrupted run may have submitted others for the same times.
         self._resume_time_ms = 0
         self._unsaved_counts = [0] * len(self.physics.meters)
@@ -65,6 +67,7 @@ class MeterFeed:
         self.broken_set_point_count = checkpoint.broken_set_point_count
 
     def advance(self, time_ms: int) -> None:
+        self.time_ms = time_ms
         for reading in self.physics.advance(time_ms):
             if reading.time_ms < self._resume_time_ms:
                 continue

@@ -140,11 +140,14 @@ class Pacer:
     async def _skip(self, limit_ms: float, unchecked_ms: int = 0) -> None:
         """Do not stop for a boundary's readings within the next `unchecked_ms`."""
         # A roll awaits the meters' readings after its boundary, and a longer skip would open it without them.
-        earliest_ms = self.clock.get_time_ms() + unchecked_ms
+        earliest_ms = self.meters.time_ms + unchecked_ms
         reading_ms = earliest_ms + INTERVAL_MS - (earliest_ms - POWER_SPAN_MS) % INTERVAL_MS
-        time_ms = int(min([limit_ms, reading_ms, self.end_time_ms, *self.injector.list_due_times_ms()]))
-        await self.before_skip(time_ms, self._is_idle())
-        await self.fleet.set_time(time_ms)
+        due_times_ms = self.injector.list_due_times_ms(self.meters.time_ms)
+        time_ms = int(min([limit_ms, reading_ms, self.end_time_ms, *due_times_ms]))
+        # That time may have passed while the meters waited for their receipts.
+        if time_ms > self.clock.get_time_ms():
+            await self.before_skip(time_ms, self._is_idle())
+            await self.fleet.set_time(time_ms)
         self.injector.handle_time()
         self.meters.advance(self.clock.get_time_ms())
         self._progress_ms, self._busy_height = self.clock.get_monotonic_ms(), self.recorder.height
