@@ -63,3 +63,44 @@ The 21 validators that never failed, over all solves:
 ### Question for separate machines
 Do ten crashed validators of 40,000 sites now vote and serve within 30 s of their restart, while solves go on? Where does a re-solve's time go now, including the delivery of the rows, and how much of it is the launcher's?
 On one machine a restart took 9.4 s at 4,000 sites, but the state, the connections and the replay are all ten times as large here. The cluster is that of run 3, for the same reasons. A second run follows the last large change of speed.
+
+### Run 4, at 8659f1c1
+`python -m benchmarks.city --seed 4711`, once. These machines were AMD Zen 3 without AVX-512, so libsodium checked all signatures, and at any time about a fifth of them lost 20 to 50% of their CPU time to their hosts. **Seven of ten criteria failed**, and the run ended at its timeout.
+
+| Solves | Rounds | Seconds | Certified |
+| --- | --- | --- | --- |
+| The cold one | 170 | 272 | No |
+| A roll, and a small drift | 16, 10 | 16.9, 7.3 | Both |
+| Four load steps of 200 MW | 31 to 37 | 30.9 to 35.8 | 1 of 4 |
+| Their repeats, and the cold solve's | 8 to 24 | 11.0 to 28.4 | All 4 |
+| The roll in which ten validators crash, and its repeat | 13, 9 | 46.1, 16.3 | The repeat |
+| Two load steps with ten down | 31, 35 | 34.2, 32.3 | 1 of 2 |
+
+The healthy re-solves of the first 13 minutes, on all validators:
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 6.3 | 427.3 | 1515.6 |  |  |  |  |  |  | validator-8 in 29% |
+| Validator: its sites' bids relayed | 77.9 | 538.5 | 1634.0 | 60.2 | 1.4 | 1.0 | 5.5 | 2.1 | 1.9 | began late +1461.7, own threads +42.8; validator-8 in 29% |
+| Validator: all bids received | 503.6 | 849.1 | 1802.7 | 155.1 | 8.0 | 0.0 | 76.5 | 10.7 | 141.7 | began late +1398.3, disk +0.1; validator-8 in 29% |
+| Validator: proposal received and executed | 918.8 | 1313.1 | 2418.9 | 112.1 | 5.4 | 0.1 | 206.1 | 6.1 | 87.5 | began late +1226.7, own threads +163.7; validator-8 in 29% |
+| Validator: vote synced and sent | 935.3 | 1315.5 | 2421.2 | 12.0 | 0.1 | 0.8 | 0.0 | 0.1 | 0.4 | began late +1485.8, own threads -0.0; validator-8 in 29% |
+| Validator: next round opened | 1012.5 | 1441.2 | 2568.4 | 37.3 | 1.4 | 0.5 | 1.1 | 0.4 | 50.9 | began late +1445.2, computing +62.9; validator-8 in 29% |
+
+216 rounds: mean 1004 ms, p50 799, p99 4502. A validator's event loop uses 292 ms of CPU time a round (245 to 397).
+
+- **A run of full rounds feeds itself.** From round 90 of the cold solve every round was full. Eight validators fell behind, their sites' bids came late, and the search did not converge. A laggard's memory reached 9.1 GB, since it kept the state of every block of a page.
+- **Serving a laggard slowed the server.** Packing one full round took 0.43 s of its event loop, and unpacking 0.28 s of the laggard's.
+- **The ten validators now return**, unlike in run 3, but late. By their traces nine cast their first votes about 55 to 95 s after the restart, and one had not when the run ended. 30 replicas were read, and were identical.
+- One restart's first minute: 5.3 s to load its snapshot, 7.1 s to replay 54 blocks, 4.2 s for the MAC keys, and 11 s for a peer's snapshot and the later blocks, of which 3.4 s compressed that snapshot again. It had 10,000 of 14,200 clients after 60 s.
+- **The launcher distorted the run.** It blocked for 14 s on each schedule's file, so its meters' receipts timed out, and 65,000 entries were duplicates. It unpacked a block's rejections again for each receipt. It also [skipped time before a step's readings](bugs/bug-skip-passes-step-readings.md), which made one step take 172 s.
+- Sites held their rows 0.8 s after a solve's last block, on the two site processes that were sampled. So the 60 s that run 3 waited for rows were probably the launcher's.
+
+| Change after this run | Before | After | Method |
+| --- | --- | --- | --- |
+| Packing a full round of 40,000 bids with kernels, and unpacking it | 0.43 s, 0.28 s | 0.24 s, 0.13 s | CPU time on one core of a busy machine, with a fifth of the bytes changed |
+| 20,000 MAC keys in a kernel | 1.5 to 2.5 s | 0.6 s | Four threads on a busy machine |
+| A fetched snapshot is compressed on all cores | 3.4 s | Not timed alone | |
+| A laggard frees each state that it has passed | 9.1 GB | Not measured alone | |
+
+A thread pool around PyNaCl's calls gained nothing for the keys (1.4 s on four threads, 2.1 s on eight), since each key takes the GIL three times.
