@@ -10,6 +10,6 @@
 
 **Test:** `tests/final_run/test_rulings.py`, for every order of the rulings.
 
-**Cost:** None. Of two sites that are both liable in their meters' cases, without a case for the gap, the first still pays all of it.
+**Second fix:** Of two sites that were both liable in their meters' cases, the first still paid all of the gap. A ruling of liability now stays in the state until the other sites' cases are ruled, so a later dismissal frees nobody. The liable sites share the gap by their energy, since no reading shows each one's part.
 
-**Expected failure.** `test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case` in `tests/final_run/test_rulings.py`.
+**Cost:** The restitution waits for the last of those rulings. The penalty does not, and the site's payouts stay blocked up to the gap.

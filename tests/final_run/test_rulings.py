@@ -6,13 +6,12 @@ import numpy as np
 import pytest
 
 from gridquorum.market.credit.cases import Case, Cases, Resolution
-from gridquorum.market.settlement.interval_terms import GapRuling, list_gap_rulings
+from gridquorum.market.settlement.interval_terms import GapRuling, list_gap_rulings, list_waiting_resolutions
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.outcome import Clearance, Flag
 from tests.final_run.districts import District, record_intervals, start_ledger
 from tests.final_run.test_balances import settle_with_ruling
-from tests.known_bugs import mark_known_bug
 
 
 def create_resolution(site, rule, verdict, liable_site=None, feeder=0, clearance=Clearance.RULING):
@@ -20,9 +19,19 @@ def create_resolution(site, rule, verdict, liable_site=None, feeder=0, clearance
     return Resolution(Flag(site, rule, feeder=feeder, clearance=clearance), ruling)
 
 
-def list_rulings(resolved, unresolved):
+def create_cases(resolved, unresolved):
     open_cases = {number: Case(item.flag, {}, {}) for number, item in enumerate(unresolved)}
-    return list_gap_rulings(Cases(open_cases, {}, resolutions=tuple(resolved)))
+    return Cases(open_cases, {}, resolutions=tuple(resolved))
+
+
+def list_rulings(resolved, unresolved):
+    return list_gap_rulings(create_cases(resolved, unresolved))
+
+
+def list_first_rulings(first, second):
+    """Return those that decide the gap, if `second` are ruled in a later interval than `first`."""
+    cases = create_cases(first, second)
+    return list_gap_rulings(cases) or list_rulings((*list_waiting_resolutions(cases), *second), ())
 
 
 DISMISSAL = create_resolution(1, "meter_equivocation", Verdict.DISMISSED)
@@ -36,8 +45,14 @@ def test_thief_pays_for_the_gap_in_any_order_of_the_rulings(rule, others):
     theft = create_resolution(0, rule, Verdict.SITE_LIABLE, 0)
     for order in permutations((theft, *others)):
         for count in range(len(order) + 1):
-            rulings = list_rulings(order[:count], order[count:]) + list_rulings(order[count:], ())
-            assert rulings[0] == GapRuling(1, Verdict.SITE_LIABLE, 0)
+            assert list_first_rulings(order[:count], order[count:]) == [GapRuling(1, Verdict.SITE_LIABLE, 0)]
+
+
+def test_all_liable_sites_share_a_gap_without_a_case_in_any_order_of_the_rulings():
+    theft = create_resolution(0, "meter_rollback", Verdict.SITE_LIABLE, 0)
+    for order in permutations((theft, DISMISSAL, OTHER_OFFENCE)):
+        for count in range(len(order) + 1):
+            assert {item.liable_site for item in list_first_rulings(order[:count], order[count:])} == {0, 2}
 
 
 def test_dismissal_waits_for_no_silent_meter_and_no_other_feeder():
@@ -68,15 +83,19 @@ def test_thief_pays_for_no_meter_errors_while_its_gap_is_in_doubt(check_meter_ga
     )
 
 
-@mark_known_bug("journal/bugs/bug-ruling-empties-other-case.md")
 def test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case():
     district = District(0, day_count=2, load_range_wh=(100_000, 100_001))
-    district.prices[:], district.gains[:2, 0, 40:110] = 200_000, 0.5
-    resolutions = [create_resolution(site, "meter_rollback", Verdict.SITE_LIABLE, site) for site in (0, 1)]
+    district.prices[:], district.gains[[0, 2], 0, 40:110] = 200_000, 0.5
+    resolutions = [create_resolution(site, "meter_rollback", Verdict.SITE_LIABLE, site) for site in (0, 2)]
     ledger = start_ledger(district)
     ledger.add_readings(district.sign_all_readings())
     record_intervals(ledger, district, 120)
     record_intervals(ledger, district, 121, rulings=list_rulings(resolutions, ()))
     record_intervals(ledger, district)
     ledger.finish_runs()
-    assert np.flatnonzero(ledger.sum_lines(LineKind.RESTITUTION)).tolist() == [0, 1]
+    restitutions_micros = ledger.sum_lines(LineKind.RESTITUTION)
+    assert np.flatnonzero(restitutions_micros).tolist() == [0, 2]
+    stolen_wh = (district.true_wh - district.metered_wh)[[0, 2], 0].sum(1)
+    assert restitutions_micros[[0, 2]] / restitutions_micros.sum() == pytest.approx(
+        stolen_wh / stolen_wh.sum(), abs=0.1
+    )

@@ -1,6 +1,7 @@
 """The final bills of a district's settled intervals, without waiting for the end of their day."""
 
 from collections import Counter
+from copy import copy
 
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.simulation.bills import project_open_days
@@ -26,7 +27,7 @@ class FinalDays:
 
     def copy(self):
         other = FinalDays()
-        other.__dict__.update({name: value and value.copy() for name, value in vars(self).items()})
+        other.__dict__.update({name: copy(value) for name, value in vars(self).items()})
         return other
 
     def list_bills(self, site):

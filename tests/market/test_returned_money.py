@@ -1,5 +1,7 @@
 """Money that is recovered or released returns to those who bore it."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -9,8 +11,10 @@ from gridquorum.market.settlement.calls import Calls, advance_calls
 from gridquorum.market.settlement.clearing import apply_payment_batch, clear_period
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
+from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from gridquorum.simulation.events import LoadStep
@@ -123,6 +127,31 @@ def test_restitution_excludes_the_energy_that_late_readings_bill(seed):
     assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(2000 * KWH_MICROS, rel=1e-3)
     assert abs(district.sum_lines(2, LineKind.FEEDER_LOSS)) < 10**5
     assert not district.final.history.suspense.balances_micros.any()
+    check_money_is_conserved(district)
+
+
+@pytest.mark.parametrize("verdict", [Verdict.SITE_LIABLE, Verdict.DISMISSED])
+def test_liable_site_awaits_the_other_meters_case_and_pays_its_penalty_once(verdict):
+    district = create_district([2000, 2000, 400])
+    district.run(2)
+    for site, sequence in product((0, 1), (0, 1)):
+        reading = Reading(1 << 50, district.time_ms + sequence, (0, 0, 0, 0), ZERO_DIGEST)
+        district.commit([district.sign(reading, district.keys.sites[site].meter)])
+    for site in (0, 1):
+        step_load(district, site, 500)
+    district.run(4, lost_meters=(0, 1))
+    assert vote(district, Ruling(district.height, 1, Verdict.SITE_LIABLE, 0, 0), range(3)) == []
+    district.run(2, lost_meters=(0, 1))
+    penalty_micros = district.sum_lines(0, LineKind.PENALTY)
+    assert penalty_micros > 0 == district.sum_lines(0, LineKind.RESTITUTION)
+    assert district.state.settlement.clearing.blocked_micros[0] > 0
+    liable_site = 1 if verdict == Verdict.SITE_LIABLE else None
+    assert vote(district, Ruling(district.height, 2, verdict, liable_site, 0), range(3)) == []
+    district.run(1, lost_meters=(0, 1))
+    first_micros, second_micros = (district.sum_lines(site, LineKind.RESTITUTION) for site in (0, 1))
+    assert first_micros > 0 and second_micros == pytest.approx(first_micros * bool(liable_site), rel=0.01)
+    assert district.sum_lines(0, LineKind.PENALTY) == penalty_micros
+    assert not district.state.credit.cases.resolutions
     check_money_is_conserved(district)
 
 

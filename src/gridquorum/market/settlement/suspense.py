@@ -19,7 +19,7 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
-from gridquorum.market.settlement.amounts import split_amount, sum_amounts
+from gridquorum.market.settlement.amounts import split_amount
 from gridquorum.market.settlement.charges import GapValues
 from gridquorum.market.settlement.interval_terms import GapRuling
 from gridquorum.market.topology.feeder_tree import ROOT
@@ -37,7 +37,7 @@ class SuspenseAccounts(Record, frozen=True):
     # By site, market and node on its path, from its own upwards: its energy while that node's gap has been in
     # doubt. None while no gap is.
     weights_wh: Int64Array | None = None
-    # At most one for each node.
+    # At most one for each node, or one for each of its liable sites.
     carried_rulings: tuple[GapRuling, ...] = ()
 
     def get_balances(self, node_count: int) -> Int64Array:
@@ -67,8 +67,16 @@ def carry_rulings(
 ) -> SuspenseAccounts:
     """`rulings` are of the day whose last interval has `energy`, and have waited until then."""
     silent_nodes = _list_silent_nodes(network, energy)
-    latest = {item.node: item for item in (*old.carried_rulings, *rulings) if item.node in silent_nodes}
-    return replace(old, carried_rulings=tuple(latest.values()))
+    carried: list[GapRuling] = []
+    for group in (old.carried_rulings, rulings):
+        latest = {item.node: item for item in group}
+        carried = [item for item in carried if item.node not in latest]
+        carried += (
+            item
+            for item in dict.fromkeys(group)
+            if item == latest[item.node] or item.verdict == latest[item.node].verdict == Verdict.SITE_LIABLE
+        )
+    return replace(old, carried_rulings=tuple(item for item in carried if item.node in silent_nodes))
 
 
 def resume_rulings(
@@ -127,7 +135,9 @@ def settle_gaps(
         weights_wh *= is_in_doubt[paths] & (paths >= 0)
         for ruling in rulings:
             is_below, parent = paths == ruling.node, network.parents[ruling.node]
-            postings += _charge_gap(ruling, balances_micros[ruling.node], (weights_wh * is_below).sum(2))
+            postings += _charge_gap(
+                ruling, rulings, balances_micros[ruling.node], (weights_wh * is_below).sum(2)
+            )
             if ruling.verdict == Verdict.CHECK_METER_FALSE and ruling.node != ROOT:
                 # That energy never existed, so it cancels the opposite gap of the balance above.
                 balances_micros[parent] += balances_micros[ruling.node]
@@ -167,12 +177,21 @@ def _list_paths(network: MeterNetwork) -> Int64Array:
     return np.stack(nodes, 2)
 
 
-def _charge_gap(ruling: GapRuling, balance_micros: Int64Array, weights_wh: Int64Array) -> list[Posting]:
-    """`balance_micros` is by market. The balancing pool takes what no site is charged."""
-    if ruling.verdict == Verdict.SITE_LIABLE:
-        is_liable = np.arange(len(weights_wh)) == ruling.liable_site
-        return [Posting(LineKind.RESTITUTION, None, sum_amounts(balance_micros) * is_liable)]
+def _charge_gap(
+    ruling: GapRuling, rulings: Sequence[GapRuling], balance_micros: Int64Array, weights_wh: Int64Array
+) -> list[Posting]:
+    """`balance_micros` is by market. The balancing pool takes what no site is charged.
+
+    All sites that `rulings` make liable for that gap share it by their energy.
+    """
     if ruling.verdict == Verdict.CHECK_METER_FALSE:
         return []
+    if is_liable := ruling.verdict == Verdict.SITE_LIABLE:
+        sites = [
+            item.liable_site for item in rulings if (item.node, item.verdict) == (ruling.node, ruling.verdict)
+        ]
+        weights_wh = weights_wh.clip(1) * np.isin(np.arange(len(weights_wh)), np.array(sites))[:, None]
     shares_micros = sum(map(split_amount, balance_micros.tolist(), weights_wh.T))
-    return [Posting(LineKind.FEEDER_LOSS, None, np.asarray(shares_micros))]
+    return [
+        Posting(LineKind.RESTITUTION if is_liable else LineKind.FEEDER_LOSS, None, np.asarray(shares_micros))
+    ]
