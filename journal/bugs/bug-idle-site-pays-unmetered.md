@@ -10,6 +10,7 @@
 
 **Test:** `tests/final_run/test_unconfirmed_energy.py`.
 
-**Cost:** None measured. A register that updates less often than each interval is still interpolated, and pays `unmetered`, since it does not show when the energy flowed.
+**Second fix:** A register that updates less often than each interval is always interpolated, and so always paid. An interval is now excused if the valid readings around it are at most one sample age and two intervals apart.
+Excusing every interpolated interval of such a meter would have made a day's silence free.
 
-**Expected failure.** `test_site_that_sends_every_reading_is_not_unmetered` in `tests/final_run/test_unconfirmed_energy.py`.
+**Cost:** Such a site can draw in a priced interval and idle in the next without paying, since an honest one has the same readings. The district decides that when it approves the card.
