@@ -63,6 +63,30 @@ def test_false_tariff_gains_the_holder_nothing_after_the_invoice(declared_price)
     )
 
 
+@pytest.mark.parametrize("gain", [1.03, 0.97])
+def test_holders_late_energy_counts_at_the_invoiced_price(gain):
+    """The grid's meter is silent across the first day's end, and differs from the other meters' sum."""
+    amounts_micros = []
+    for outage in (range(0), range(30, 15 * (HORIZON + 20))):
+        district = District(0, day_count=2)
+        district.gains[GRID, 0], district.prices[:] = gain, 900_000
+        ledger, terms = start_ledger(district), GridTerms(2_000_000, 0, MAX_POWER_W, 0)
+        ledger.add_readings(district.sign_all_readings(15, [(GRID, outage)]))
+        for index in range(district.interval_count):
+            position = district.create_position(index)
+            rent = trade_rent(None, terms, 1, 900_000, 0, int(position.power_w[GRID, 0]))
+            ledger.record_interval(replace(position, rents={GRID: rent}))
+        ledger.finish_runs()
+        assert any(bill.energies[0].late_wh for bill in ledger.bills) == bool(outage)
+        energy_wh = -int(district.metered_wh[GRID, 0, : 2 * HORIZON].sum())
+        invoice = UtilityInvoice(
+            0, GRID, FIRST_INTERVAL, END_INTERVAL + HORIZON, energy_wh, energy_wh * TRUE_PRICE // 1000, 0
+        )
+        returned_micros = settle_invoice(ledger.days.history.utility, invoice, IS_MEMBER)[1][GRID]
+        amounts_micros.append(ledger.sum_lines()[GRID] + returned_micros)
+    assert amounts_micros[1] == pytest.approx(amounts_micros[0], abs=10_000)
+
+
 def sum_holder_micros(ledger):
     """Of its electricity. An honest holder is paid its cost for that."""
     honest, invoice = settle_with_tariff(TRUE_PRICE)

@@ -14,9 +14,13 @@ from gridquorum.cli import utility_invoice
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.times import format_time
 from gridquorum.market.core.postings import Posting
+from gridquorum.market.credit.cases import Cases
+from gridquorum.market.metering.network import create_network
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices
 from gridquorum.market.settlement.clearing import book_final_day
+from gridquorum.market.settlement.open_days import OpenDay
+from gridquorum.market.settlement.payout_blocks import block_payouts
 from gridquorum.market.settlement.waterfall import Exposure
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.protocol.bills import LineKind
@@ -121,6 +125,30 @@ def test_invoice_belongs_to_the_holder_of_its_period(district, run_command):
     assert district.members.list_grid_sites() == [GRID, 4]
     assert district.list_reasons(sign_records(district, [2], site=4)) == [Reason.OUT_OF_BOUNDS]
     assert run_command().site == GRID
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_former_holder_withdraws_nothing_until_its_intervals_are_invoiced(district, is_recorded):
+    """A district that records no invoices could never charge it."""
+
+    def get_block_micros(days):
+        state = district.state
+        clearing = replace(state.settlement.clearing, deposits_micros=np.full(len(state.roster.sites), 7))
+        network = create_network(state.roster.topology)
+        return block_payouts(network, days, Cases({}, {}), clearing).blocked_micros[GRID]
+
+    end_interval = create_invoice(district).end_interval
+    district.commit(sign_records(district, [0, 1] * is_recorded, end_interval=end_interval - 1))
+    assert get_block_micros(district.state.settlement.days) == 0
+    district.commit(
+        district.sign_approvals(GridReplacement(create_site_card(5, is_grid_connection=True, feeder=None)))
+    )
+    days = district.state.settlement.days
+    assert get_block_micros(days) == 7 * is_recorded
+    days = replace(days, days=(OpenDay(days.next_interval + 9, days.next_interval + 10),))
+    assert get_block_micros(days) == 7 * is_recorded
+    utility = replace(days.history.utility, flows=days.history.utility.flows[:0])
+    assert get_block_micros(replace(days, history=replace(days.history, utility=utility))) == 0
 
 
 def test_refund_for_earlier_days_lowers_no_collateral(district):

@@ -61,6 +61,7 @@ from gridquorum.market.settlement.utility_accounts import (
     pay_charges_from_rent,
     record_energy,
     record_imports,
+    record_late_flows,
 )
 from gridquorum.market.settlement.waterfall import Exposure
 from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
@@ -211,6 +212,9 @@ def _charge_intervals(
             late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
             values = values._replace(gaps_micros=values.gaps_micros + sum_residuals(network, late_micros))
             postings += (Posting(LineKind.CORRECTION, *item) for item in enumerate(late_micros[sites].T))
+            utility = record_late_flows(
+                network, utility, interval, day.late.energy_wh[:, ELECTRICITY], late_micros[:, ELECTRICITY]
+            )
             suspense, rulings = resume_rulings(
                 network, suspense, energy, day.late.energy_wh, day.is_in_doubt[:, 0]
             )

@@ -16,6 +16,7 @@ from gridquorum.market.credit.cases import (
     has_gap_account,
     list_flags,
 )
+from gridquorum.market.metering.installations import NEVER_MS
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.open_days import OpenDays, sum_open_gaps
@@ -23,7 +24,7 @@ from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.outcome import Clearance
-from gridquorum.protocol.units import ELECTRICITY
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
 
 
 def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clearing) -> Clearing:
@@ -56,8 +57,25 @@ def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clea
     for item in cases.resolutions:
         if item.ruling.liable_site is not None:
             block_gap([item.ruling.liable_site], get_node(item.flag.feeder))
+    holders = _list_former_holders(network, days)
+    blocks_micros[holders] = np.maximum(blocks_micros[holders], old.deposits_micros[holders])
     inherited_micros = gaps_micros[nodes].clip(0, old.inherited_gaps_micros)
     return replace(old, blocked_micros=blocks_micros, inherited_gaps_micros=inherited_micros)
+
+
+def _list_former_holders(network: MeterNetwork, days: OpenDays) -> list[int]:
+    """Return those that the utility's invoice may still charge, if the district records such invoices.
+
+    A holder has no collateral, and only a sitting one has later income that covers such a charge.
+    """
+    utility, table = days.history.utility, days.installations
+    final_interval = days.run.validation.window.first_interval if days.run else days.first_open_interval
+    return [
+        site
+        for site in (network.grid_sites if utility.invoiced_periods else ())
+        if (end_ms := table.ends_ms[table.sites == site].max(initial=0)) != NEVER_MS
+        and (end_ms > final_interval * INTERVAL_MS or utility.has_flows(site))
+    ]
 
 
 def block_released_collateral(clearing: Clearing, is_released: Mask) -> Clearing:

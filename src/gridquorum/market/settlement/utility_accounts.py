@@ -69,6 +69,9 @@ class _Flow(NamedTuple):
     private_qwh: int
 
 
+_NO_FLOW: Final = _Flow(0, 0, 0, 0, 0)
+
+
 class EnergySpan(Record, frozen=True):
     first_interval: int
     end_interval: int
@@ -79,7 +82,7 @@ class EnergySpan(Record, frozen=True):
 
 
 class UtilityAccounts(Record, frozen=True):
-    # Of the final intervals that no invoice has settled.
+    # Of the final intervals that no invoice has settled, and of the late energy in them.
     flows: Int64Array = field(default_factory=lambda: np.zeros((0, _EXPORT.stop), np.int64))
     # By a month's first interval.
     peaks: dict[int, MonthPeak] = field(default_factory=dict)
@@ -87,6 +90,10 @@ class UtilityAccounts(Record, frozen=True):
     invoiced_periods: tuple[tuple[int, int], ...] = ()
     # Of the final days that an invoice can still settle, oldest first.
     energy_spans: tuple[EnergySpan, ...] = ()
+
+    def has_flows(self, site: int) -> bool:
+        """Whether an invoice can still charge `site` for a final interval."""
+        return bool((self.flows[:, _SITE] == site).any())
 
 
 def record_imports(
@@ -117,6 +124,27 @@ def record_imports(
     is_kept = old.flows[:, _INTERVAL] > interval - MAX_UNINVOICED_INTERVAL_COUNT
     flows, peaks = np.vstack((old.flows[is_kept], *rows)), dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
     return replace(old, flows=flows, peaks=peaks), Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
+
+
+def record_late_flows(
+    network: MeterNetwork, old: UtilityAccounts, interval: int, late_wh: Int64Array, late_micros: Int64Array
+) -> UtilityAccounts:
+    """Add the holders' late electricity, and its `correction` lines, from the days before `interval`.
+
+    The arrays are by meter. An estimate has covered a holder's own devices first, so this is the utility's.
+    """
+    if not any(start < interval <= end for start, end in old.invoiced_periods):
+        interval -= 1
+    rows = []
+    for site in network.grid_sites:
+        if late_wh[site] and site != network.shared_limit_site:
+            totals = old.flows[old.flows[:, _SITE] == site][-HORIZON:].sum(0)
+            is_export = _Flow(*totals[_EXPORT]).utility_qwh > _Flow(*totals[_IMPORT]).utility_qwh
+            energy_qwh = QWH_PER_WH * int(late_wh[site]) * (1 if is_export else -1)
+            flow = _Flow(energy_qwh, clip_magnitude(-int(late_micros[site]), MAX_PAYMENT_MICROS), 0, 0, 0)
+            imported, exported = (_NO_FLOW, flow) if is_export else (flow, _NO_FLOW)
+            rows.append((site, interval, 0, 0, *imported, *exported))
+    return replace(old, flows=np.vstack((old.flows, *rows))) if rows else old
 
 
 def pay_charges_from_rent(old: UtilityAccounts, rents_micros: Int64Array) -> tuple[UtilityAccounts, Posting]:

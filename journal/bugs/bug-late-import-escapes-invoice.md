@@ -1,0 +1,13 @@
+# The holder's late energy escaped the utility's invoice
+
+**Found** as a lead from reading the code, by a model, and reproduced in the final run.
+
+**How it showed.** The grid's meter was silent across a day's end, and had 3% more than its estimate. The holder kept 1,101 more after the invoice than with timely readings. With 3% less, it lost 1,127.
+
+**Cause.** A `correction` has the district's price, which includes the congestion rent. Only the intervals' own flows were kept for the invoice.
+
+**Fix.** The late electricity and its line are one more flow, in the direction that the holder's last day mostly had. It counts in the last interval of the days of its estimate or, if that is invoiced, in the next.
+
+**Limit.** Without a recorded invoice, that line still returns no rent. A gap across two invoices' periods counts in the later one.
+
+**Test.** `test_holders_late_energy_counts_at_the_invoiced_price` in `tests/final_run/test_utility_accounts.py`.
