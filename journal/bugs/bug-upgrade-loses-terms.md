@@ -6,8 +6,10 @@
 
 **Cause:** Rules 4 kept only a record's digest, and no prices of final days.
 
-**Fix:** Any later record of its signer replaces a migrated one. The price is open: the state lacks it, and the changelog asks for an adjustment.
+**Fix:** Any later record of its signer replaces a migrated one. At first the prices seemed lost, but the history of usual prices has the last seven of each time of day, and the migration now dates those.
 
-**Test:** `tests/market/test_utility_invoices.py`, and `tests/final_run/test_upgraded_prices.py`, which is expected to fail.
+**Still open:** That history has no scarce or unplanned interval, and no day before the last seven. A join that reaches those pays other days' usual prices for them, and needs an adjustment.
+
+**Test:** `tests/market/test_utility_invoices.py`, and `tests/final_run/test_upgraded_prices.py`.
 
 **Cost:** An owner who signs another period's invoice after the upgrade must sign a waiting one again.

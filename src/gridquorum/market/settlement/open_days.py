@@ -277,7 +277,7 @@ def _start_day(old: OpenDays, network: MeterNetwork) -> OpenDays:
 
 def _estimate_final_days(days: OpenDays, anchors: Anchors, interval_count: int) -> Anchors:
     """The last `interval_count` final intervals have billed nothing, so their energy is late energy."""
-    # Rules 4 kept no past prices.
+    # An upgrade from rules 4 may have found no past prices.
     prices = days.past_prices[-interval_count:] if len(days.past_prices) else _read_prices(days, days.terms)
     return replace(
         anchors,

@@ -6,6 +6,7 @@ import numpy as np
 
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import copy_record
+from gridquorum.market.migration.step_4.past_prices import recover_past_prices
 from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices, migrate_utility_accounts
 from gridquorum.market.reconciliation.day_validation import DayValidation
 from gridquorum.market.settlement.clearing import Clearing, Period
@@ -47,7 +48,9 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
             terms=terms,
             history=history,
             run=run,
-            past_prices=np.zeros((0, MARKET_COUNT), np.int64),
+            past_prices=recover_past_prices(
+                old.settlement.price_history, days.days[0].first_interval, days.next_interval
+            ),
         ),
         penalties=copy_record(old.settlement.penalties, Penalties, fee_counts=FeeCounts()),
         clearing=_migrate_clearing(old.settlement.clearing),
