@@ -14,6 +14,7 @@ from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from tests.final_run.districts import (
     FIRST_INTERVAL,
+    START_MS,
     District,
     Ledger,
     record_intervals,
@@ -41,6 +42,37 @@ def settle_days(district, readings, rulings=(), ruling_index=1):
     record_intervals(ledger, district)
     ledger.finish_runs()
     return ledger
+
+
+@pytest.mark.parametrize("liable_site", [0, 2])
+@pytest.mark.parametrize("ruling_index", [70, HORIZON - 1])
+def test_backdated_exchange_refunds_the_restitution_for_its_energy(ruling_index, liable_site):
+    """Site 0's gateway repeats its last value from interval 40 on. The record follows the final run."""
+    district = District(0, day_count=2, load_range_wh=LOADS_WH, error_fraction=0)
+    district.prices[:], district.true_wh[0] = 200_000, [[100_000], [0]]
+    district.update_flows()
+    expected, new_readings = settle_district(district), district.sign_readings(0)[40:]
+    new_meter, district.gains[0, 0, 40:] = district.describe_meter(0, 40 * INTERVAL_MS), 0
+    ledger = start_ledger(district)
+    ledger.add_readings(district.sign_all_readings())
+    record_intervals(ledger, district, ruling_index)
+    record_intervals(
+        ledger, district, ruling_index + 1, rulings=[GapRuling(1, Verdict.SITE_LIABLE, liable_site)]
+    )
+    record_intervals(ledger, district, HORIZON + 10)
+    ledger.finish_runs()
+    assert ledger.sum_lines(LineKind.RESTITUTION)[liable_site] >= (ruling_index - 41) * 20_000_000
+    days = open_days.remove_meter(
+        ledger.days, 0, START_MS + HORIZON * INTERVAL_MS, new_meter.opening_registers_wh
+    )
+    ledger.days = open_days.install_meter(days, new_meter)
+    ledger.add_readings({district.meter_count: new_readings})
+    record_intervals(ledger, district, HORIZON + 11, rulings=[GapRuling(1, Verdict.DISMISSED)])
+    record_intervals(ledger, district)
+    ledger.finish_runs()
+    amounts_micros = [item.sum_lines(*ENERGY_KINDS)[: district.grid] for item in (ledger, expected)]
+    assert amounts_micros[0] == pytest.approx(amounts_micros[1], abs=1_000_000)
+    assert ledger.days.history.balancing_micros == pytest.approx(0, abs=1_000_000)
 
 
 @pytest.mark.parametrize("seed", range(12))
