@@ -46,7 +46,8 @@ def run_rounds(district, create_entries):
 
     def record_round():
         asked_sets.append(get_asked_sites(district))
-        assert market.get_open_round(district.state).awaited_sites <= asked_sets[-1]
+        open_round = market.get_open_round(district.state)
+        assert open_round.awaited_sites <= asked_sets[-1 - len(open_round.repeated_rounds)]
         return create_entries()
 
     assert district.run_solve(record_round).failure is None

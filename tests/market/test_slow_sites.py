@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.balancing import drift_trigger
-from gridquorum.market.solve import releases
+from gridquorum.market.solve import releases, slow_exchange
 from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS
 from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.outcome import FailureCause, Revision, Trigger
@@ -46,6 +46,12 @@ def postpone_release(monkeypatch):
     """An infeasible shift is then dropped only after its proof, as an infeasible range or margin is."""
     rows = [row._replace(results=row.results & ~releases.Result.OPEN) for row in releases.RELEASES]
     monkeypatch.setattr(releases, "RELEASES", rows)
+
+
+@pytest.fixture
+def disable_model(monkeypatch):
+    """Each round then needs a slow answer, as in a search that the model does not shorten."""
+    monkeypatch.setattr(slow_exchange, "_fit_model", lambda _: None)
 
 
 def record_slow_site(district, site):
@@ -97,7 +103,7 @@ def test_slow_site_gets_the_row_and_the_prices_of_a_punctual_one(site, grid_kw, 
     assert duration_ms < 45_000
 
 
-@pytest.mark.usefixtures("postpone_release")
+@pytest.mark.usefixtures("postpone_release", "disable_model")
 def test_release_after_the_closing_deadline_still_awaits_a_slow_site():
     """Nobody can follow the shift of heat, which the paced rounds prove only after the search deadline."""
     loads = create_load(200), create_load(1000, "heat")
@@ -151,7 +157,7 @@ def run_cold_solves(*events):
 )
 def test_cold_solve_beside_a_slow_site_certifies_no_wrong_plan_and_trades_at_no_wrong_price(site, delay_ms):
     district, plans = run_cold_solves(SiteSlow(sites=(site,), at_solve=1, at_round=1, delay_ms=delay_ms))
-    assert not plans[0].is_certified and plans[-1].is_certified
+    assert plans[-1].is_certified
     heat_prices = plans[-1].prices[HEAT] / PRICE_SCALE
     assert (heat_prices.min(), heat_prices.max()) == pytest.approx((-0.042, 0.108), abs=0.01)
     assert sum(plan.is_certified for plan in plans) == 1
@@ -221,6 +227,7 @@ def test_inaccurate_solve_is_repeated_although_its_rounds_were_forced(monkeypatc
     assert district.state.warm_start.overdue_count == 0
 
 
+@pytest.mark.usefixtures("disable_model")
 def test_repeat_of_an_overdue_solve_gives_way_to_drift():
     district, latencies_s = run_load_steps("grid", 4500, (120, 160), awaited_site=0)
     causes = [(end.trigger, end.failure and end.failure.cause) for end in district.solve_ends[2:5]]
@@ -240,6 +247,7 @@ def test_drift_of_a_meter_without_allowance_is_planned_within_a_minute(delay_ms,
 
 
 @pytest.mark.parametrize(("outage_s", "is_taken_in"), [(140, True), (149, False)])
+@pytest.mark.usefixtures("disable_model")
 def test_late_outage_fails_no_solve_that_awaits_a_slow_site(outage_s, is_taken_in):
     """The CHP fails 18 or 28 s after the drift solve has opened."""
     events = (
@@ -289,10 +297,10 @@ def run_drift_beside_slow_grid(events, *extra_sites, on_plan=None, is_awaited=Fa
     return district, plans
 
 
-def assert_slow_sites_are_heard(district, plans, is_awaited):
+def assert_slow_sites_are_heard(district, plans, is_awaited, has_early_plan=False):
     """Until a solve has awaited them, a provisional plan may lack them, and its repeat may give way."""
     causes = {end.failure.cause for end in district.solve_ends if end.failure}
-    assert causes <= (set() if is_awaited else {FailureCause.SUPERSEDED})
+    assert causes <= (set() if is_awaited and not has_early_plan else {FailureCause.SUPERSEDED})
     assert plans[-1].rounds.all()
     assert all(plan.rounds.all() or not (is_awaited or plan.is_certified) for plan in plans)
 
@@ -370,7 +378,13 @@ def test_large_slow_site_is_heard_beside_a_small_one(delay_ms):
 
 @pytest.mark.parametrize(("outage_minute", "delay_ms"), [(2.1, 2500), (2.25, 2500), (2.1, 4100), (2.1, 4500)])
 @pytest.mark.parametrize("is_awaited", [False, True])
-def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute, delay_ms, is_awaited):
+@pytest.mark.parametrize("has_model", [False, True])
+def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(
+    outage_minute, delay_ms, is_awaited, has_model, request
+):
+    """With the model, the solve can end before the outage."""
+    if not has_model:
+        request.getfixturevalue("disable_model")
     battery = Storage(market="electricity", capacity_kwh=400, max_kw=200, initial_kwh=200, efficiency=0.9)
     generator = Generator(market="electricity", max_kw=400, cost_per_kwh=0.15)
     events = (
@@ -383,9 +397,10 @@ def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute, de
         create_site("store", battery, electricity=(200, 200)),
         is_awaited=is_awaited,
     )
-    assert not is_awaited or any(Revision.WITHDRAWAL in end.revisions for end in district.solve_ends)
+    is_taken_in = any(Revision.WITHDRAWAL in end.revisions for end in district.solve_ends)
+    assert is_taken_in or has_model or not is_awaited
     assert not plans[-1].power_w[3].any(), "the failed plant is still scheduled"
-    assert_slow_sites_are_heard(district, plans, is_awaited)
+    assert_slow_sites_are_heard(district, plans, is_awaited, has_early_plan=has_model)
     assert_tariff_prices(plans)
 
 

@@ -35,7 +35,7 @@ def test_first_solve_starts_after_the_roll_delay_of_the_interval_before_the_firs
     solve = district.commit(elapsed_ms=1).open_solve
     assert (solve.solve, solve.round, solve.first_interval) == (1, 1, FIRST_INTERVAL)
     assert market.get_request(district.state, 0).proves(solve.requests_root)
-    assert market.get_open_round(district.state) == (1, 1, set(district.sites), 0)
+    assert market.get_open_round(district.state)[:4] == (1, 1, set(district.sites), 0)
 
 
 def test_schedule_is_the_last_signed_vectors_and_balances_at_the_clearing_prices():

@@ -30,3 +30,13 @@ def test_floating_point_shortcut_agrees_with_the_validators_check(scale_w):
         assert is_added != find_non_convex(*answers)[0]
         verdicts.add(is_added)
     assert verdicts == {True, False}
+
+
+def test_only_an_equal_request_gets_the_latest_answer_again():
+    history, ones = SolveHistory(1, None), np.ones(VECTOR_SHAPE, np.int64)
+    step, plan = StepInput(ones, ones, ones), LocalPlan(ones, ones, None, None)
+    assert history.find_repeated_plan(step) is None
+    assert history.try_add(1, 0, step, plan)
+    assert history.find_repeated_plan(StepInput(*(item.copy() for item in step))) is plan
+    for name in step._fields:
+        assert history.find_repeated_plan(step._replace(**{name: 2 * ones})) is None

@@ -179,3 +179,11 @@ def test_bid_that_misses_the_leaders_wait_for_minor_sites_is_not_omitted(site, e
     leader, follower = collect_without(400, [MINOR_SITE]), collect_without(400, [site])
     follower.add(create_batch(follower, 1, [site]), leader.window_end_ms + 0.1)
     assert follower.find_omitted_relays({site}) == expected_relays
+
+
+def test_bid_for_a_repeated_request_ends_the_wait_for_its_site():
+    collection = Collection(OpenRound(1, 3, frozenset(range(4)), view=9, repeated_rounds=((2, 8),)), 0)
+    batch = create_batch(collection, 0, ())
+    batch.bidders = {(1, 2, 8): {0}, (1, 2, 0): {1}, (1, 2, 7): {2}, (1, 1, 6): {3}}
+    collection.add(batch, 0)
+    assert collection.missing_sites == collection.find_missing([batch]) == {2, 3}

@@ -103,11 +103,13 @@ class InProcessDistrict:
     def _choose_block_time_ms(self, end_ms: int) -> int:
         next_event_ms = self._events.get_next_time_ms() or end_ms
         if (open_round := market.get_open_round(self.state)) is not None:
+            rounds = {open_round.round, *dict(open_round.repeated_rounds)}
             times_ms = (
                 due_ms
                 for due_ms, entry in self._queue
                 if isinstance(bid := entry.payload, Bid)
-                and (bid.solve, bid.round) == open_round[:2]
+                and bid.solve == open_round.solve
+                and bid.round in rounds
                 and bid.site in open_round.awaited_sites
             )
             return self.time_ms + min(

@@ -215,7 +215,8 @@ class AgentCore:
                     CorrectionBid(solve.solve, problem.first_fraction, uncontrolled_w)
                 )
         if self._unsigned_plan is None or self._unsigned_plan[0] != solve.request_id:
-            self._unsigned_plan = (solve.request_id, step, history.problem.solve_step(*step))
+            plan = history.find_repeated_plan(step) or history.problem.solve_step(*step)
+            self._unsigned_plan = (solve.request_id, step, plan)
         return self._unsigned_plan[1:]
 
     def is_solve_recorded(self, solve: int) -> bool:

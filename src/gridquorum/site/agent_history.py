@@ -65,6 +65,11 @@ class SolveHistory:
         record = self._records.get(round_number)
         return None if record is None else record.plan
 
+    def find_repeated_plan(self, step: StepInput) -> LocalPlan | None:
+        """Return the latest answer if it was to `step`. A slow optimizer must not work on a repetition."""
+        record = next(reversed(self._records.values()), None)
+        return record.plan if record and all(map(np.array_equal, record.step, step)) else None
+
     def try_add(
         self, round_number: int, last_heard_round: int, step: StepInput, plan: LocalPlan, term: int = 0
     ) -> bool:

@@ -64,6 +64,14 @@ def include_all_sites(search: Search) -> Search:
     return search if search.standing is None else search.replace_rows(search.rows.include_all_sites())
 
 
+def exclude_sites(search: Search, excluded_sites: Int64Array) -> Search:
+    """Return `search` with the rows of all other sites."""
+    sites = np.delete(np.arange(search.site_count), excluded_sites)
+    if np.array_equal(sites, search.sites):
+        return search
+    return search.replace_rows(search.rows.select_sites(search.rows.merge_columns(), sites))
+
+
 def _select_sites(
     search: Search,
     columns: SiteColumns,

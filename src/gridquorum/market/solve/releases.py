@@ -93,8 +93,9 @@ def has_prior_release(state: State, solve: Solve) -> bool:
 
 
 def may_publish(state: State, solve: Solve) -> bool:
-    """Whether a plan is better than a release that has no time to search."""
-    return not solve.has_search_time() and is_publishable(state.roster.topology, solve)
+    """Whether a plan is better than a release that has no time to search, or that needs slow answers."""
+    is_due = solve.slow.resumed is not None or not solve.has_search_time()
+    return is_due and is_publishable(state.roster.topology, solve)
 
 
 def _classify_result(solve: Solve) -> Result:

@@ -23,6 +23,18 @@ from gridquorum.market.solve.overdue_prices import limit_overdue_prices
 from gridquorum.market.solve.renewals import find_renewable_sites, renew_requests
 from gridquorum.market.solve.search import evaluate_round, open_round, reopen_search, save_search
 from gridquorum.market.solve.search_state import Phase, RoundInput, Search, Verdict
+from gridquorum.market.solve.slow_exchange import (
+    advance_model,
+    describe_slow_sites,
+    has_slow_sites,
+    lacks_slow_answer,
+    open_slow_round,
+    record_pace,
+    remove_predictions,
+    repeat_requests,
+    start_modelling,
+)
+from gridquorum.market.solve.slow_state import SlowExchange, SlowMode
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.protocol.entry_table import SignatureChecker
@@ -37,18 +49,27 @@ def close_round(
 ) -> Solve:
     """Return `solve` with its next round open, or ended."""
     admitted = admit_round(solve, submissions, roster, check, findings)
-    if admitted.round > solve.round:
-        return admitted
     if solve.task.staging.repair is not None:
         # A probe repeats its requests until `commitment.py` ends it.
         return replace(admitted, round=solve.round + 1)
-    has_joined = (solve.bids.accepted_rounds == 0) & (admitted.bids.accepted_rounds > 0)
-    return _advance_search(admitted, roster.parameters, bool(has_joined.any()))
+    if admitted.request_round > solve.round:
+        return start_modelling(admitted)
+    is_repeated = admitted.round > solve.round or lacks_slow_answer(admitted)
+    admitted = record_pace(solve, admitted, is_repeated)
+    if is_repeated:
+        return repeat_requests(replace(admitted, round=solve.round + 1))
+    if admitted.slow.mode == SlowMode.MODELLED and (model := admitted.slow.model) is not None:
+        closed = advance_model(admitted, model, _describe_round(admitted, roster.parameters))
+    else:
+        has_joined = (solve.bids.accepted_rounds == 0) & (admitted.bids.accepted_rounds > 0)
+        closed = _advance_search(admitted, roster.parameters, bool(has_joined.any()))
+    return replace(closed, opened_round=closed.round)
 
 
 def _advance_search(solve: Solve, parameters: MarketParameters, has_new_site: bool) -> Solve:
-    was_searching = solve.search.phase == Phase.SEARCHING
-    search = evaluate_round(solve.search, solve.bids.answers, _describe_round(solve, parameters))
+    was_searching, was_overdue = (solve.search.phase == phase for phase in (Phase.SEARCHING, Phase.BALANCING))
+    round_input = _describe_round(solve, parameters)
+    search = evaluate_round(remove_predictions(solve, round_input), solve.bids.answers, round_input)
     solve = replace(solve, search=search)
     if was_searching and search.phase == Phase.BALANCING:
         # Shrinking steps will move the vectors and weights away from the optimum.
@@ -64,7 +85,10 @@ def _advance_search(solve: Solve, parameters: MarketParameters, has_new_site: bo
         solve = _apply_verdict(solve, parameters.balance_tolerance_w)
     if solve.has_ended:
         return replace(solve, round=solve.round + 1)
-    solve = renew_requests(solve, open_round(solve.search))
+    if opened := open_slow_round(solve, was_overdue):
+        return opened
+    opened_search = open_round(solve.search, is_full=has_slow_sites(solve))
+    solve = replace(renew_requests(solve, opened_search), slow=SlowExchange())
     return replace(solve, tracker=solve.tracker.skip_others(solve.bids.sites), round=solve.round + 1)
 
 
@@ -73,7 +97,7 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
     is_balancing, tracker = solve.search.phase == Phase.BALANCING, solve.tracker
     is_held = find_held_sites(solve) & ~is_at_offer
     is_detached = is_held & tracker.is_detached
-    return RoundInput(
+    round_input = RoundInput(
         round=solve.round,
         answered_rounds=np.where(is_at_offer, solve.round, bids.answered_rounds),
         is_accepted=((bids.accepted_rounds == solve.round) & ~is_detached) | is_at_offer,
@@ -88,6 +112,7 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
         detached_sites=tuple(np.flatnonzero(is_detached).tolist()),
         renewable_sites=tuple(np.flatnonzero(is_detached & find_renewable_sites(solve, parameters)).tolist()),
     )
+    return describe_slow_sites(solve, round_input)
 
 
 def _is_forced(solve: Solve, parameters: MarketParameters) -> bool:

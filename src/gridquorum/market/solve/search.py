@@ -42,7 +42,12 @@ from gridquorum.market.exchange.update import (
 )
 from gridquorum.market.exchange.weights import damp_weights
 from gridquorum.market.exchange.zones import MIN_SLACK_W
-from gridquorum.market.solve.active_set import choose_asked_sites, count_active_round, include_all_sites
+from gridquorum.market.solve.active_set import (
+    choose_asked_sites,
+    count_active_round,
+    exclude_sites,
+    include_all_sites,
+)
 from gridquorum.market.solve.price_reset import record_reversals, reset_prices
 from gridquorum.market.solve.proofs import check_closing, check_search, is_closed
 from gridquorum.market.solve.search_state import (
@@ -119,7 +124,7 @@ def evaluate_round(search: Search, answers: Answers, round_input: RoundInput) ->
     previous, search = search.answers, count_active_round(replace(search, answers=answers))
     if search.prices is None and not search.is_cold:
         search = replace(search, first_imbalance_w=search.imbalance_w)
-    observation = _observe_round(search, round_input)
+    observation = observe_answers(search, round_input)
     search = record_reversals(search, observation)
     is_step = _is_step(search, round_input, observation)
     search = _adapt_weights(search, previous, round_input, observation, is_step)
@@ -187,17 +192,20 @@ def save_search(search: Search, first_interval: int) -> WarmStart:
     )
 
 
-def open_round(search: Search, is_full: bool = False) -> Search:
-    """Return the search with the next round's sites and requests."""
+def open_round(search: Search, is_full: bool = False, standing_sites: Int64Array | None = None) -> Search:
+    """Return the search with the next round's sites and requests. It asks all but any `standing_sites`."""
     evaluation = search.get_evaluation()
     if evaluation.resumed is not None and search.phase == Phase.SEARCHING:
         # Closing's pushes have moved the marginal values, and its weights suit only those pushes.
         exchange = open_round(evaluation.resumed, is_full=True).exchange
         return replace(include_all_sites(search), exchange=exchange, evaluation=None, failing_signs=None)
     round_input, observation = evaluation.input, evaluation.observation
-    asked = include_all_sites(search) if is_full else choose_asked_sites(search, evaluation)
+    if standing_sites is not None:
+        asked = exclude_sites(search, standing_sites)
+    else:
+        asked = include_all_sites(search) if is_full else choose_asked_sites(search, evaluation)
     if asked is not search or observation is None:
-        observation = _observe_round(asked, round_input)
+        observation = observe_answers(asked, round_input)
     pace = Pace.ANCHORED if search.phase == Phase.CLOSING else Pace.PLAIN
     if search.phase == Phase.SEARCHING and round_input.round > search.first_round:
         is_damped = min(search.step_count, search.consecutive_step_count) >= UNDAMPED_STEP_COUNT
@@ -209,7 +217,7 @@ def open_round(search: Search, is_full: bool = False) -> Search:
     return asked if evaluation.is_reset is None else reset_prices(asked, evaluation.is_reset)
 
 
-def _observe_round(search: Search, round_input: RoundInput) -> Observation:
+def observe_answers(search: Search, round_input: RoundInput) -> Observation:
     target_w = search.asked_target_w if search.slack_w is None else search.asked_target_w + search.slack_w
     masks = round_input.is_accepted[search.sites], round_input.is_held[search.sites]
     return observe_round(search.exchange, target_w, search.answers, *masks)

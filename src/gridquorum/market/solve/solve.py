@@ -29,6 +29,7 @@ from gridquorum.market.solve.site_tracker import (
     SiteState,
     SiteTracker,
 )
+from gridquorum.market.solve.slow_state import SlowExchange
 from gridquorum.market.solve.staging import Staging
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.merkle import Document
@@ -186,6 +187,9 @@ class Solve(Struct, frozen=True, dict=True):
     earlier_deniers: tuple[int, ...] = ()
     # By detached site: the rank of the outdated bid that its latest renewal is to replace.
     renewed_ranks: dict[int, int] = field(default_factory=dict)
+    slow: SlowExchange = SlowExchange()
+    # The round after the last one that the search has evaluated.
+    opened_round: int = 1
 
     @property
     def site_count(self) -> int:
@@ -198,6 +202,11 @@ class Solve(Struct, frozen=True, dict=True):
     @property
     def exchange(self) -> Exchange:
         return self.search.exchange
+
+    @property
+    def request_round(self) -> int:
+        """The first round with the open requests. Any later one repeats them."""
+        return max(self.opened_round, self.search.first_round)
 
     @property
     def first_prices(self) -> Int64Array:
@@ -305,6 +314,8 @@ class Solve(Struct, frozen=True, dict=True):
         # An expired standing answer is awaited until its site has missed too many rounds.
         is_expired = (bids.answered_rounds > 0) & (self.round - bids.answered_rounds > MAX_ACTIVE_ROUND_COUNT)
         is_renewing = is_expired & (self.round - self.tracker.skipped_rounds <= MAX_STALE_ROUND_COUNT)
+        # Balancing around the slow sites proves nothing, and does not ask them.
+        is_renewing &= self.slow.resumed is None
         return not (
             self.is_waiting
             or self.may_be_censored
@@ -329,12 +340,25 @@ class Solve(Struct, frozen=True, dict=True):
 
     @cached_property
     def request_document(self) -> Document:
-        return build_request_document(self.bids.sites, self.exchange, self.tracker, self.terms)
+        exchange, sites, is_asked = self.exchange, self.bids.sites, self._is_row_asked
+        if not is_asked.any():
+            return Document(())
+        if not is_asked.all():
+            zones = replace(exchange.zones, site_zones=exchange.zones.site_zones[is_asked])
+            exchange = replace(exchange, requests=exchange.requests.select(is_asked), zones=zones)
+        return build_request_document(sites[is_asked], exchange, self.tracker, self.terms)
+
+    @cached_property
+    def _is_row_asked(self) -> Mask:
+        """A modelled site has a row but no request, as has one that needs no repetition of it."""
+        is_asked = self.tracker.skipped_rounds < self.round
+        is_asked[list(self.slow.busy_sites)] = False
+        return is_asked[self.bids.sites]
 
     @cached_property
     def leaf_indexes(self) -> SiteRows:
         """By asked site: the index of its request."""
-        return SiteRows(self.bids.sites, self.site_count)
+        return SiteRows(self.bids.sites[self._is_row_asked], self.site_count)
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:

@@ -7,6 +7,7 @@ import numpy as np
 
 from gridquorum.market.balancing.corrections import list_check_times_ms
 from gridquorum.market.membership.verdicts import is_fresh
+from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT
 from gridquorum.market.solve.triggers import get_next_solve
 from gridquorum.market.state import State
 from gridquorum.market.transition.changes import list_change_times_ms
@@ -27,6 +28,8 @@ class OpenRound(NamedTuple):
     view: int = 0
     # The sites that are worth a whole collection window each. None stands for all.
     major_sites: frozenset[int] | None = None
+    # The rounds whose requests it repeats, each with its view. A bid for one of them serves as well.
+    repeated_rounds: tuple[tuple[int, int], ...] = ()
 
 
 def get_request(state: State, site: int) -> Inclusion | None:
@@ -43,12 +46,10 @@ def get_asked_sites(state: State) -> Collection[int]:
 def get_open_round(state: State) -> OpenRound | None:
     if (solve := state.solve) is None:
         return None
+    views, first_round = state.round_views, max(solve.request_round, solve.round - MAX_STALE_ROUND_COUNT)
+    repeated_rounds = tuple(enumerate(views.views[first_round - 1 : solve.round - 1], first_round))
     return OpenRound(
-        solve.number,
-        solve.round,
-        solve.awaited_sites,
-        state.round_views.open_view,
-        major_sites=solve.major_sites,
+        solve.number, solve.round, solve.awaited_sites, views.open_view, solve.major_sites, repeated_rounds
     )
 
 

@@ -78,9 +78,10 @@ class Collection:
         """`site_count` is the district's, also if the round asks few of them."""
         self.round_id: RoundId = (open_round.solve, open_round.round)
         # What a bid for this round may name. Any other view is that of an abandoned block.
-        self.request_ids: tuple[RequestId, RequestId] = (
-            (*self.round_id, open_round.view),
-            (*self.round_id, 0),
+        self.request_ids: tuple[RequestId, ...] = tuple(
+            (open_round.solve, number, view)
+            for number, opening_view in ((open_round.round, open_round.view), *open_round.repeated_rounds)
+            for view in (opening_view, 0)
         )
         self._relay_count = relay_count
         self._major_sites = (
@@ -154,10 +155,12 @@ class Collection:
         return self.request_ids[0] == (open_round.solve, open_round.round, open_round.view)
 
     def get_bidders(self, pooled: PooledBatch) -> Set[int]:
-        """Return the sites of which `pooled` has a bid for this round."""
-        named = pooled.bidders.get(self.request_ids[0], _NO_SITES)
-        unnamed = pooled.bidders.get(self.request_ids[1])
-        return named | unnamed if unnamed else named
+        """Return the sites of which `pooled` has a bid for this round, or for one that it repeats."""
+        sites = pooled.bidders.get(self.request_ids[0], _NO_SITES)
+        for request_id in self.request_ids[1:]:
+            if other_sites := pooled.bidders.get(request_id):
+                sites = sites | other_sites
+        return sites
 
     def add(self, pooled: PooledBatch, now_ms: float) -> None:
         if not (pooled.is_authentic and (bidders := self.get_bidders(pooled))):
