@@ -3,10 +3,11 @@
 import pytest
 
 from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT
+from gridquorum.market.exchange import certificate
 from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.payloads import BoundsChange
+from gridquorum.protocol.payloads import BoundsChange, SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
 from tests.market.district import District
 from tests.market.records import replace_nested
@@ -104,3 +105,37 @@ def test_site_that_leaves_every_solve_causes_only_one_repeat():
         assert not district.state.schedule.plan.is_certified
         assert district.state.is_repeat_due == is_repeat_due
         district.demand_w[1] -= 300_000
+
+
+def test_search_that_makes_no_progress_is_repeated_once(monkeypatch):
+    district, repeat_count = open_warm_solve(), 0
+    monkeypatch.setattr(certificate, "are_imbalances_small", lambda *_: False)
+
+    def create_slow_bids():
+        district.time_ms += 1000
+        return district.create_bids()
+
+    assert district.run_solve(create_slow_bids).failure is None
+    while district.state.is_repeat_due:
+        repeat_count += 1
+        assert district.run_solve(create_slow_bids).failure is None
+    assert repeat_count == 1 and not district.state.schedule.plan.is_certified
+
+
+def test_solve_continues_the_search_of_the_repeat_that_gives_way_to_it():
+    district = open_warm_solve()
+    for _ in range(4):
+        district.commit(elapsed_ms=8000, closes_round=False)
+    district.run_solve()
+    plan_prices, gap_percent = district.state.schedule.plan.prices, district.state.repeat.gap_percent
+    district.open_solve()
+    while (repeat := district.state.solve).search.prices is None or repeat.search.gap_percent >= min(
+        gap_percent, 1000
+    ):
+        district.commit(district.create_bids())
+    district.commit([district.sign(SolveRequest(1, district.height), 1)], closes_round=False)
+    solve = district.state.solve
+    assert repeat.task.is_repeat and solve.number == repeat.number + 1
+    assert (solve.exchange.requests.prices == repeat.exchange.requests.prices).all()
+    assert (solve.exchange.requests.reference_w == repeat.bids.answers.power_w).all()
+    assert (solve.first_prices == plan_prices).all(), "silent sites are tested against the plan's prices"

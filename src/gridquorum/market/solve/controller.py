@@ -85,6 +85,8 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
     task = replace(task, follows_failed_correction=has_failed_correction(state))
     if is_repeat:
         state, task = _await_unmeasured_sites(state, _resume_task(state, block, task), block.time_ms)
+    else:
+        task = replace(task, search=state.repeat.get_accurate_search())
     if state.is_solve_requested or state.deferred_requests.priority is not None:
         # Solves that keep timing out must leave idle time, so a request has the higher priority only once.
         task = replace(

@@ -89,12 +89,17 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
     margins_w = {site: encode_power_vector(margins.grid_margins_w) for site in grid_sites}
     zones = margins.create_zones(topology)
     exchange = start_exchange(parameters, upper_w - lower_w, warm_start, task.first_interval, zones)
+    search = create_search(task, exchange, bids, parameters, is_cold=warm_start is None)
+    if warm_start is task.search and warm_start is not None and not task.is_repeat:
+        # A site without a bid is tested against the prices at which it has its row.
+        last = start_exchange(parameters, upper_w - lower_w, state.warm_start, task.first_interval, zones)
+        search = replace(search, first_prices=last.requests.zone_prices)
     tracker = SiteTracker.create(state.is_site_expected, bids.is_contained, block.time_ms)
     return Solve(
         number=state.solve_count + 1,
         task=task,
         warm_start=warm_start,
-        search=create_search(task, exchange, bids, parameters, is_cold=warm_start is None),
+        search=search,
         bids=bids,
         tracker=tracker.start_grace(parameters.grace_ms, block.time_ms),
         term=block.term,

@@ -20,7 +20,7 @@ from gridquorum.market.solve.plan_checks import check_plan
 from gridquorum.market.solve.price_limits import limit_published_prices, lower_shortage_prices
 from gridquorum.market.solve.relief_prices import limit_relief_prices
 from gridquorum.market.solve.renewals import lacks_slow_answers
-from gridquorum.market.solve.repeats import Repeat, plan_repeat
+from gridquorum.market.solve.repeats import create_repeat, is_repeat_due
 from gridquorum.market.solve.schedule_document import compute_held_vectors, publish_plan
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.state import State
@@ -80,14 +80,14 @@ def charge_failure(state: State, solve: Solve, failure: SolveFailure) -> State:
 
 def _record_search(state: State, solve: Solve, warm_start: WarmStart, deniers: tuple[int, ...]) -> State:
     """Keep what later solves start from."""
-    repeat = plan_repeat(solve, warm_start.overdue_count, deniers)
+    is_due = is_repeat_due(solve, state.repeat, warm_start.overdue_count, deniers)
     return replace(
         state,
         warm_start=warm_start,
         margin_cuts=solve.task.margin_cuts,
         is_ramp_relaxed=Revision.RAMPS in solve.task.revisions,
-        is_repeat_due=repeat is not None or lacks_slow_answers(solve, state.site_latencies_ms, deniers),
-        repeat=repeat or Repeat(),
+        is_repeat_due=is_due or lacks_slow_answers(solve, state.site_latencies_ms, deniers),
+        repeat=create_repeat(solve),
     )
 
 

@@ -1,44 +1,96 @@
-"""A provisional plan is followed by a *repeat*, which gives way to any other solve.
+"""A provisional plan is followed by a *repeat*, which opens at once and gives way to any other solve.
 
-It opens at once. If time has run out, it resumes the search. If a held site has kept the plan from being
-certified, the repeat awaits that site, whose agent may be slow or restarting. An agent that returns later
-asks for a solve.
+1. If time has run out, the repeat resumes the search. A further one follows only while that makes progress,
+   or to try the ranges of a release. A search that circles would otherwise keep the district solving.
+2. If a held site has kept the plan from being certified, one repeat awaits that site, whose agent may be slow
+   or restarting. An agent that returns later asks for a solve.
+3. Any other solve starts from an unfinished search that is near its optimum, also from that of a repeat which
+   has given way. The published rows and prices are further from it, since balancing has moved them.
+
+journal/repeats.md has the evidence for the constants.
 """
 
 from typing import Annotated, Final
 
+from msgspec.structs import replace
+
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.exchange.update import WarmStart
+from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.search_state import Phase
+from gridquorum.market.solve.slow_exchange import EARLY_PLAN_GAP_PERCENT
 from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
 
 # This many provisional plans fit between a roll and the next one.
 MAX_OVERDUE_REPEAT_COUNT: Final = 12
+# A repeat has made progress if it has divided the duality gap by this, or has taken it within the limit.
+MIN_PROGRESS_FACTOR: Final = 4
+_LIMIT_PERCENT: Final = 100
+MAX_GAP_PERCENT: Final = 1 << 62
 
 
 class Repeat(Record, frozen=True):
-    """What a repeat takes over. The fields are those of `Task`."""
+    """What a repeat takes over. The first fields are those of `Task`."""
 
     search: WarmStart | None = None
     range_extensions_w: tuple[Annotated[Int64Array, BY_SITE], ...] = ()
     min_allowed_w: Annotated[Int64Array, BY_SITE] | None = None
+    # The `Search.gap_percent` of `search`, and whether it has had all of a solve's time.
+    gap_percent: int = 0
+    is_overdue: bool = False
+
+    def get_accurate_search(self) -> WarmStart | None:
+        """Apply rule 3. Another solve has other terms, to which its steps must adapt undamped."""
+        if self.search is None or self.gap_percent > EARLY_PLAN_GAP_PERCENT:
+            return None
+        return replace(self.search, step_count=0)
 
 
-def plan_repeat(solve: Solve, overdue_count: int, deniers: tuple[int, ...]) -> Repeat | None:
-    """Return None if the published `solve` needs no repeat."""
+def is_repeat_due(solve: Solve, last: Repeat, overdue_count: int, deniers: tuple[int, ...]) -> bool:
+    """Apply rules 1 and 2 to the published `solve`. `last` is from the solve before it."""
     if not 0 < overdue_count <= MAX_OVERDUE_REPEAT_COUNT:
-        return None
-    is_out_of_time = solve.search.phase == Phase.BALANCING or solve.postponed_task is not None
+        return False
+    if solve.postponed_task is not None:
+        return True
+    if solve.search.phase == Phase.BALANCING:
+        return not (solve.task.is_repeat and last.is_overdue) or _has_progressed(solve, last)
     # A site that is down, or that leaves every solve, would otherwise cause repeats without end.
     may_help = solve.tracker.is_present | solve.is_at_offer
-    is_useful = any(may_help[site] and solve.may_await(site) for site in deniers)
-    if not is_out_of_time and (solve.task.is_repeat or not is_useful):
-        return None
+    return not solve.task.is_repeat and any(may_help[site] and solve.may_await(site) for site in deniers)
+
+
+def create_repeat(solve: Solve) -> Repeat:
+    """Return what follows from the published `solve`."""
+    if solve.is_certified:
+        return Repeat()
+    repeat = Repeat(
+        solve.unfinished_search,
+        gap_percent=min(solve.search.gap_percent, MAX_GAP_PERCENT),
+        is_overdue=solve.search.phase == Phase.BALANCING and not solve.is_early_plan,
+    )
     # Containment has removed an excess on purpose.
     if solve.task.containment is not None:
-        return Repeat(solve.unfinished_search)
+        return repeat
     extensions_w = (solve.postponed_task or solve.task).range_extensions_w
     allowed_w = sum(extensions_w[len(solve.task.range_extensions_w) :], solve.bids.limits.allowed_w)
-    return Repeat(solve.unfinished_search, extensions_w, allowed_w)
+    return replace(repeat, range_extensions_w=extensions_w, min_allowed_w=allowed_w)
+
+
+def record_progress(repeat: Repeat, superseded: Solve) -> Repeat:
+    """Apply rule 3 to the open repeat `superseded`. A revised one has searched under other terms."""
+    search = superseded.search
+    is_searching = search.phase == Phase.SEARCHING and search.prices is not None
+    if repeat.search is None or not is_searching or superseded.task.revisions or superseded.is_waiting:
+        return repeat
+    if search.gap_percent >= repeat.gap_percent:
+        return repeat
+    saved = save_search(search, superseded.task.first_interval)
+    return replace(repeat, search=saved, gap_percent=search.gap_percent)
+
+
+def _has_progressed(solve: Solve, last: Repeat) -> bool:
+    gap_percent = solve.search.gap_percent
+    is_within_limit = gap_percent <= _LIMIT_PERCENT < last.gap_percent
+    return is_within_limit or MIN_PROGRESS_FACTOR * gap_percent < last.gap_percent

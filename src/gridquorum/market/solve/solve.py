@@ -114,7 +114,7 @@ class Task(Struct, frozen=True):
     is_repeat: bool = False
     # If so, it gives way to no correction.
     follows_failed_correction: bool = False
-    # The overdue search that it resumes, instead of starting from the last plan.
+    # The unfinished search that it resumes, instead of starting from the last plan.
     search: WarmStart | None = None
     # The ranges of the solve that it repeats. A new site's would otherwise shrink to that solve's row.
     min_allowed_w: Int64Array | None = None
@@ -242,6 +242,11 @@ class Solve(Struct, frozen=True, dict=True):
     def is_certified(self) -> bool:
         is_proved = self.is_published and self.search.verdict == Verdict.CERTIFIED
         return is_proved and not self.find_unproved_sites().any()
+
+    @property
+    def is_early_plan(self) -> bool:
+        """Whether it balances around its slow sites before the search deadline; see `slow_exchange.py`."""
+        return self.slow.resumed is not None and self.slow.resumed.phase == Phase.SEARCHING
 
     @property
     def is_closed(self) -> bool:

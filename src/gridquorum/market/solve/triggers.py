@@ -21,6 +21,7 @@ from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.solve.budget import Stage
 from gridquorum.market.solve.controller import has_failed_correction, start_shifted_solve, start_solve
 from gridquorum.market.solve.correction_releases import reopen_requested_limits
+from gridquorum.market.solve.repeats import record_progress
 from gridquorum.market.solve.revisions import (
     MAX_TRIGGER_COUNTS,
     may_take_in,
@@ -196,6 +197,8 @@ def _supersede_repeat(state: State, solve: Solve, block: BlockInput, findings: F
     successor = start_due_solve(replace(state, solve=None), block)
     if successor.solve is None:
         return replace(successor, solve=state.solve)
+    if (repeat := record_progress(state.repeat, solve)) is not state.repeat:
+        successor = start_due_solve(replace(state, solve=None, repeat=repeat), block)
     # A correction may fail, or plan only one interval.
     successor = replace(successor, is_repeat_due=successor.solve.correction is not None)
     return _record_supersession(successor, solve, block, findings)

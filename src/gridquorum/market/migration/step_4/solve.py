@@ -3,7 +3,13 @@
 from gridquorum.market.core.schedule import Schedule
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import Fields, copy_record
+from gridquorum.market.solve.repeats import MAX_GAP_PERCENT, Repeat
 
 
 def migrate_state_fields(old: layout_4.State) -> Fields:
-    return {"schedule": old.schedule and copy_record(old.schedule, Schedule), "site_latencies_ms": {}}
+    return {
+        "schedule": old.schedule and copy_record(old.schedule, Schedule),
+        # The accuracy of its search is unknown.
+        "repeat": copy_record(old.repeat, Repeat, gap_percent=MAX_GAP_PERCENT, is_overdue=False),
+        "site_latencies_ms": {},
+    }
