@@ -1,6 +1,7 @@
 """A large slow site determines the plan with few answers, and no prediction takes the place of one."""
 
 from functools import cache
+from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -92,7 +93,7 @@ def test_no_prediction_becomes_a_bid_a_row_or_a_price(kind, delay_ms):
     run = run_roll(kind, delay_ms)
     solves = [state.solve for state in run.states if state.solve]
     assert any(solve.slow.has_predictions for solve in solves)
-    for old, new in zip(solves, solves[1:], strict=False):
+    for old, new in pairwise(solves):
         if answered_round := new.bids.answered_rounds[run.site]:
             power_w = new.include_all_rows().bids.answers.power_w[run.site]
             assert (power_w == run.bids[new.number, answered_round]).all()

@@ -35,8 +35,9 @@ def test_floating_point_shortcut_agrees_with_the_validators_check(scale_w):
 def test_only_an_equal_request_gets_the_latest_answer_again():
     history, ones = SolveHistory(1, None), np.ones(VECTOR_SHAPE, np.int64)
     step, plan = StepInput(ones, ones, ones), LocalPlan(ones, ones, None, None)
-    assert history.find_repeated_plan(step) is None
+    assert history.find_repeated_plan(step, 0) is None
     assert history.try_add(1, 0, step, plan)
-    assert history.find_repeated_plan(StepInput(*(item.copy() for item in step))) is plan
+    assert history.find_repeated_plan(StepInput(*(item.copy() for item in step)), 0) is plan
+    assert history.find_repeated_plan(step, 1) is None
     for name in step._fields:
-        assert history.find_repeated_plan(step._replace(**{name: 2 * ones})) is None
+        assert history.find_repeated_plan(step._replace(**{name: 2 * ones}), 0) is None

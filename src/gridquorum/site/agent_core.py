@@ -215,8 +215,8 @@ class AgentCore:
                     CorrectionBid(solve.solve, problem.first_fraction, uncontrolled_w)
                 )
         if self._unsigned_plan is None or self._unsigned_plan[0] != solve.request_id:
-            plan = history.find_repeated_plan(step) or history.problem.solve_step(*step)
-            self._unsigned_plan = (solve.request_id, step, plan)
+            plan = history.find_repeated_plan(step, request.last_heard_round)
+            self._unsigned_plan = (solve.request_id, step, plan or history.problem.solve_step(*step))
         return self._unsigned_plan[1:]
 
     def is_solve_recorded(self, solve: int) -> bool:

@@ -65,9 +65,10 @@ class SolveHistory:
         record = self._records.get(round_number)
         return None if record is None else record.plan
 
-    def find_repeated_plan(self, step: StepInput) -> LocalPlan | None:
-        """Return the latest answer if it was to `step`. A slow optimizer must not work on a repetition."""
-        record = next(reversed(self._records.values()), None)
+    def find_repeated_plan(self, step: StepInput, last_heard_round: int) -> LocalPlan | None:
+        """Return the latest answer if it is unheard, and was to `step`. A slow optimizer would repeat it."""
+        latest_round = next(reversed(self._records), 0)
+        record = self._records[latest_round] if latest_round > last_heard_round else None
         return record.plan if record and all(map(np.array_equal, record.step, step)) else None
 
     def try_add(

@@ -25,9 +25,9 @@ from gridquorum.protocol.units import Int64Array
 
 # This many provisional plans fit between a roll and the next one.
 MAX_OVERDUE_REPEAT_COUNT: Final = 12
-# A repeat has made progress if it has divided the duality gap by this, or has taken it within the limit.
-MIN_PROGRESS_FACTOR: Final = 4
-_LIMIT_PERCENT: Final = 100
+# A repeat has made progress if it leaves less than this of the duality gap.
+PROGRESS_EIGHTHS: Final = 7
+# A larger gap is stored as this.
 MAX_GAP_PERCENT: Final = 1 << 62
 
 
@@ -55,7 +55,8 @@ def is_repeat_due(solve: Solve, last: Repeat, overdue_count: int, deniers: tuple
     if solve.postponed_task is not None:
         return True
     if solve.search.phase == Phase.BALANCING:
-        return not (solve.task.is_repeat and last.is_overdue) or _has_progressed(solve, last)
+        has_progressed = 8 * solve.search.gap_percent < PROGRESS_EIGHTHS * last.gap_percent
+        return has_progressed or not (solve.task.is_repeat and last.is_overdue)
     # A site that is down, or that leaves every solve, would otherwise cause repeats without end.
     may_help = solve.tracker.is_present | solve.is_at_offer
     return not solve.task.is_repeat and any(may_help[site] and solve.may_await(site) for site in deniers)
@@ -88,9 +89,3 @@ def record_progress(repeat: Repeat, superseded: Solve) -> Repeat:
         return repeat
     saved = save_search(search, superseded.task.first_interval)
     return replace(repeat, search=saved, gap_percent=search.gap_percent)
-
-
-def _has_progressed(solve: Solve, last: Repeat) -> bool:
-    gap_percent = solve.search.gap_percent
-    is_within_limit = gap_percent <= _LIMIT_PERCENT < last.gap_percent
-    return is_within_limit or MIN_PROGRESS_FACTOR * gap_percent < last.gap_percent

@@ -200,7 +200,7 @@ def _supersede_repeat(state: State, solve: Solve, block: BlockInput, findings: F
     if (repeat := record_progress(state.repeat, solve)) is not state.repeat:
         successor = start_due_solve(replace(state, solve=None, repeat=repeat), block)
     # A correction may fail, or plan only one interval.
-    successor = replace(successor, is_repeat_due=successor.solve.correction is not None)
+    successor = replace(successor, is_repeat_due=bool(successor.solve and successor.solve.correction))
     return _record_supersession(successor, solve, block, findings)
 
 
