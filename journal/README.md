@@ -49,6 +49,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Requests for a solve are deferred, not refused](solve-requests.md)
 - [One state for each site in a solve](site-states.md)
 - [Await a site only while it matters](waiting-for-sites.md)
+- [A model of a large slow site](slow-supplier.md)
+- [A repeat must make progress](repeats.md)
 - [Missing and late sites](stale-values.md)
 - [Provisional plans move no money](provisional-trades.md)
 - [Powers beyond 32 bits](wide-powers.md)

@@ -3,6 +3,7 @@
 import pytest
 
 from gridquorum.market.settlement import settlement
+from gridquorum.market.solve import slow_exchange
 from gridquorum.protocol.bills import LineKind
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, SiteAttack, SiteSlow
@@ -25,10 +26,14 @@ def run_with_and_without_certificates(monkeypatch, *events):
     return denied, run_district(SCENARIO, 2, *events)
 
 
-def test_plant_cannot_escape_a_buy_back_by_delaying_its_bids(monkeypatch):
+@pytest.mark.parametrize("has_model", [False, True])
+def test_plant_cannot_escape_a_buy_back_by_delaying_its_bids(monkeypatch, has_model):
+    """With the model of its answers, the repeat is certified despite the delay."""
+    if not has_model:
+        monkeypatch.setattr(slow_exchange, "_fit_model", lambda _: None)
     delay = SiteSlow(("plant",), delay_ms=3000, at_minute=14, duration_minutes=2)
     denied, certified = run_with_and_without_certificates(monkeypatch, OUTAGE, delay)
-    assert sum_lines(denied, PLANT, LineKind.DENIAL) > 1000, "the denial has saved nothing"
+    assert has_model or sum_lines(denied, PLANT, LineKind.DENIAL) > 1000, "the denial has saved nothing"
     assert compute_payments(denied.state)[PLANT] > compute_payments(certified.state)[PLANT] - 1
 
 

@@ -233,6 +233,7 @@ def _is_early_plan_due(solve: Solve) -> bool:
     return (
         budget.is_urgent
         and solve.correction is None
+        and solve.task.sizing_price is None
         and solve.tracker.paced_stage == Stage.BALANCE
         and slow.answer_count >= MIN_ANSWER_COUNT
         and solve.time_ms + 2 * slow.latency_ms >= due_ms
