@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gridquorum import market
+from gridquorum.market.exchange import certificate
 from gridquorum.market.solve.site_tracker import (
     MAX_WINDOW_MS,
     MIN_GRACE_ROUND_COUNT,
@@ -186,3 +187,19 @@ def test_site_gains_nothing_by_being_slow(seed):
     # The certificate's bound for what all sites together could gain.
     tolerance = np.abs(sum_trades(punctual)).sum() / 2 / 1024
     assert district.compute_costs()[SLOW_SITE] >= punctual.compute_costs()[SLOW_SITE] - tolerance
+
+
+def test_late_site_has_one_push_of_closing_under_way(monkeypatch):
+    # This district would otherwise converge so far that it needs no closing.
+    for name in ("REGRET_DIVISOR", "PRICE_CHANGE_DIVISOR", "OFFSET_DIVISOR", "CLOSING_COST_DIVISOR"):
+        monkeypatch.setattr(certificate, name, 16)
+    monkeypatch.setattr(certificate, "IMBALANCE_VOLUME_DIVISOR", 8)
+    district, lag, vectors_w = DelayedDistrict(), 5, []
+    district.delays_ms[SLOW_SITE] = (lag + 1) * ROUND_MS
+    district.change_demand(slice(None), 100_000)
+    while not district.plans:
+        if district.state.solve.exchange.is_anchored:
+            vectors_w.append(district.compute_answer(SLOW_SITE))
+        district.close_round()
+    assert len(vectors_w) > 2 and district.plans[0][1].is_certified
+    assert np.ptp(vectors_w[:lag], 0).max() <= 3

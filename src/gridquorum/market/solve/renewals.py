@@ -14,6 +14,8 @@ any other. The site is awaited only while that bid is *outdated* (see `certifica
    publishes at once, with that site's outdated bid as a denier, or without a bid as for a HELD site. A repeat
    then follows even a certified plan, so that the site gets a row which it has signed.
 5. A solve begins with the detached sites of the last one, until they answer quickly or have timed out.
+6. Rule 1 also applies in closing to any late site, until it has answered its last push. Each of the pushes
+   that are under way would otherwise undo the one before it, since all start from the same bid.
 
 journal/waiting-for-sites.md has the evidence for the constants.
 """
@@ -30,7 +32,7 @@ from gridquorum.market.exchange.renewal_steps import compute_renewal_steps, move
 from gridquorum.market.exchange.update import Requests
 from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.solve.budget import Stage
-from gridquorum.market.solve.search_state import Search
+from gridquorum.market.solve.search_state import Phase, Search
 from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS, SiteState
 from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.parameters import MarketParameters
@@ -75,23 +77,21 @@ def start_detached_sites(solve: Solve) -> Solve:
 
 
 def renew_requests(solve: Solve, opened: Search) -> Solve:
-    """Apply rules 1 and 2. `opened` is the result of `open_round` for the evaluated search of `solve`."""
+    """Apply rules 1, 2 and 6. `opened` is the result of `open_round` for the evaluated search of `solve`."""
+    if solve.search.phase == Phase.CLOSING:
+        solve, opened = _limit_pushes(solve, opened)
     tracker, evaluation = solve.tracker, solve.search.get_evaluation()
-    sites = np.flatnonzero(_create_mask(solve, evaluation.input.detached_sites) & tracker.is_detached)
-    if not len(sites):
+    is_detached = _create_mask(solve, evaluation.input.detached_sites) & tracker.is_detached
+    if not is_detached.any():
         return solve.replace_search(opened)
-    old = solve.exchange.requests.select(find_rows(solve.search.sites, sites))
-    rows = find_rows(opened.sites, sites)
-    opened = _replace_requests(opened, rows, move_references(old, opened.exchange, rows), old.step_bits)
+    opened = _repeat_requests(solve.search, opened, is_detached)
     # A search's first request has old prices, so the next one does not wait for its answer.
     is_idle = ~tracker.is_renewing | (tracker.renewal_rounds <= solve.search.first_round)
     if (is_due := _create_mask(solve, evaluation.blocking_sites) & is_idle).any():
         opened = _renew_rows(opened, is_due, evaluation.input.is_held)
         ranks = {site: rank for site, rank in evaluation.outdated_ranks.items() if is_due[site]}
-        solve, tracker = (
-            replace(solve, renewed_ranks=solve.renewed_ranks | ranks),
-            tracker.start_renewals(is_due),
-        )
+        solve = replace(solve, renewed_ranks=solve.renewed_ranks | ranks)
+        tracker = tracker.start_renewals(is_due)
     tracker = replace(tracker, blocking_sites=evaluation.blocking_sites)
     return replace(solve.replace_search(opened), tracker=tracker)
 
@@ -137,6 +137,26 @@ def _create_mask(solve: Solve, sites: tuple[int, ...]) -> Mask:
     is_selected = np.zeros(solve.site_count, np.bool_)
     is_selected[list(sites)] = True
     return is_selected
+
+
+def _limit_pushes(solve: Solve, opened: Search) -> tuple[Solve, Search]:
+    """Apply rule 6."""
+    tracker, round_input = solve.tracker, solve.search.get_evaluation().input
+    if not (is_late := round_input.is_late & ~round_input.is_held).any():
+        return solve, opened
+    is_repeated = is_late & (tracker.heard_rounds < tracker.renewal_rounds) & solve.exchange.is_anchored
+    renewal_rounds = np.where(is_late & ~is_repeated, tracker.round, tracker.renewal_rounds)
+    solve = replace(solve, tracker=replace(tracker, renewal_rounds=renewal_rounds))
+    return solve, _repeat_requests(solve.search, opened, is_repeated)
+
+
+def _repeat_requests(closed: Search, opened: Search, is_repeated: Mask) -> Search:
+    """Apply rule 1 to the sites of `is_repeated` that both rounds ask."""
+    sites = np.flatnonzero(is_repeated)
+    old_rows, rows = find_rows(closed.sites, sites), find_rows(opened.sites, sites)
+    is_asked = (old_rows >= 0) & (rows >= 0)
+    old, rows = closed.exchange.requests.select(old_rows[is_asked]), rows[is_asked]
+    return _replace_requests(opened, rows, move_references(old, opened.exchange, rows), old.step_bits)
 
 
 def _renew_rows(search: Search, is_renewed: Mask, is_held: Mask) -> Search:

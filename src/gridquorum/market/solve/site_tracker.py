@@ -131,7 +131,7 @@ class SiteTracker(Struct, frozen=True, dict=True):
     # Of a LAGGING site: how long its answers take, and until when it is LAGGING without another.
     latencies_ms: Int64Array
     timeouts_ms: Int64Array
-    # The round of its latest renewal; see `renewals.py`.
+    # The round of its latest renewal, or of its latest push as a late site; see `renewals.py`.
     renewal_rounds: Int64Array
     has_stalled: Mask
     # Whether it is pacing whenever it is LAGGING.
