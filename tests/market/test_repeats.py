@@ -73,6 +73,21 @@ def test_provisional_prices_are_not_certified_while_their_denier_is_silent():
     assert district.state.solve_count == 3 + MAX_PROVISIONAL_INTERVAL_COUNT + 1, "only one solve is a repeat"
 
 
+@pytest.mark.parametrize(("has_bid", "is_certified"), [(False, True), (True, False)])
+def test_silent_denier_no_longer_counts_at_the_prices_that_its_row_suited(has_bid, is_certified):
+    """A discarded bid has shown that the row no longer suits its site."""
+    district = District()
+    district.run_solve()
+    for change_w in (300_000, 100_000, -400_000):
+        district.demand_w[1] += change_w
+        district.request_solve(1)
+        district.open_solve()
+        if has_bid and change_w == 300_000:
+            district.commit(district.create_bids())
+        run_without_site(district)
+        assert district.state.schedule.plan.is_certified == (is_certified and change_w < 0)
+
+
 @pytest.mark.parametrize(("limit_w", "is_certified"), [(1000, True), (30_000, False)])
 def test_tiny_denier_cannot_keep_plans_provisional_by_silence(limit_w, is_certified):
     """It is named as if it had set the pace of an overdue solve."""

@@ -318,19 +318,17 @@ def find_influential_sites(
     is_wide: Mask,
     step_bits: StepBits,
     total_step_w: Int64Array,
-    first_prices: Int64Array,
+    row_prices: Int64Array,
 ) -> Mask:
     """Return the held sites whose answers could change the prices. Arguments by site have only their rows.
 
     Those are the wide ones with |e| > s / 64, those with |e| > s / 8 and a room of 4 R, and those whose bids
     at `step_bits` together shift a price.
-    A site without a bid has `first_prices`, at which it chose its held row, as its marginal values.
+    A site without a bid has `row_prices`, at which it chose its held row, as its marginal values.
     `total_step_w` is by zone, and includes all sites.
     """
     has_bid, scales = answers.step_bits > 0, zones.spread(tolerances.scales)
-    offsets = zones.spread(tolerances.prices) + np.where(
-        has_bid, answers.gradient, -zones.spread(first_prices)
-    )
+    offsets = zones.spread(tolerances.prices) + np.where(has_bid, answers.gradient, -row_prices)
     room_w = np.where(offsets > 0, limits_w[..., :1] + answers.power_w, limits_w[..., 1:] - answers.power_w)
     distances = np.abs(offsets) - _compute_rounding(answers.step_bits) * has_bid
     is_influential = is_wide[..., None] & (room_w > 0) & (distances > scales // OFFSET_DIVISOR)

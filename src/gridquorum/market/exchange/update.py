@@ -217,10 +217,10 @@ def start_exchange(
         weights = np.zeros(reference_w.shape, np.int16)
     else:
         elapsed_count, step_scale = first_interval - warm_start.first_interval, parameters.warm_level
-        prices = _align_intervals(zones.add_premiums(warm_start.prices, warm_start.premiums), elapsed_count)
-        reference_w = _align_intervals(warm_start.reference_w, elapsed_count)
+        prices = align_intervals(zones.add_premiums(warm_start.prices, warm_start.premiums), elapsed_count)
+        reference_w = align_intervals(warm_start.reference_w, elapsed_count)
         reference_w[width_w[..., 0] == 0] = 0
-        weights = _align_intervals(warm_start.weights, elapsed_count)
+        weights = align_intervals(warm_start.weights, elapsed_count)
         weights.clip(*np.array(weight_rules.WARM_WEIGHT_RANGE, np.int16), out=weights)
     max_price = parameters.infeasible_price
     if warm_start is not None and np.abs(prices).max() > max_price:
@@ -251,7 +251,7 @@ def start_exchange(
     )
 
 
-def _align_intervals(values: ArrayT, elapsed_count: int) -> ArrayT:
+def align_intervals(values: ArrayT, elapsed_count: int) -> ArrayT:
     """A plan's end is shaped by its terminal conditions, so the old last interval predicts the new one
     better than the same time of the day before."""
     aligned = cast(ArrayT, np.roll(values, -elapsed_count, -1))

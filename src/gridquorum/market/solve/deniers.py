@@ -4,8 +4,9 @@
    run out, so does one that has set the pace, a wide one that is late, and one that contradicts itself.
 2. A site that falls silent is *missing* until it bids again, or for as long as a trade can stay provisional.
    It counts for rule 1 meanwhile.
-3. The prices of a provisional plan say nothing about a denier's costs. So it denies the next certificate too,
-   if it is missing, has no bid, and is not tiny.
+3. The prices of a provisional plan say nothing about a denier's costs. So while it is missing, has no bid and
+   is not tiny, rule 1 tests it against the prices before its first denial. It denies at any prices in a
+   correction, and if it has bid in the solve of that denial or since.
 4. A grid connection's offer counts as its answer in a correction, and once a solve has awaited its agent.
 5. A repeat awaits the missing deniers, and any other solve those that have just asked for one. After a wait
    in vain, no solve awaits that site for WAIT_SPACING_MS.
@@ -23,7 +24,7 @@ from gridquorum.market.solve.failures import find_silent_sites
 from gridquorum.market.solve.renewals import is_awaited_in_vain
 from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS, MissingSite, SiteState
 from gridquorum.market.solve.solve import Solve
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_MS, VECTOR_SHAPE
 
 # Bounds the size of a schedule's summary, and of the state. The widest sites have priority.
 MAX_DENIER_COUNT: Final = 64
@@ -55,10 +56,23 @@ def update_missing_sites(solve: Solve) -> dict[int, MissingSite]:
     """Apply rules 2 and 5 to the ended `solve`."""
     new, missing_sites = MissingSite(solve.time_ms + MAX_PROVISIONAL_INTERVAL_COUNT * INTERVAL_MS), {}
     for site in _select_widest(solve, solve.is_awaited & find_silent_sites(solve)):
-        missing_sites[site] = solve.missing_sites.get(site, new)
+        missing_sites[site] = _record_prices(solve, site, solve.missing_sites.get(site, new))
         if is_awaited_in_vain(solve, site):
             missing_sites[site] = replace(missing_sites[site], next_wait_ms=solve.time_ms + WAIT_SPACING_MS)
     return missing_sites
+
+
+def _record_prices(solve: Solve, site: int, missing: MissingSite) -> MissingSite:
+    """Apply rule 3."""
+    search, is_unheard = solve.search, not solve.tracker.heard_rounds[site]
+    if site in solve.earlier_deniers:
+        return missing if is_unheard else replace(missing, prices=None)
+    is_denier = search.proof is not None and site in search.proof.deniers and solve.correction is None
+    if not (is_denier and is_unheard) or solve.find_tiny_sites([site])[0]:
+        return replace(missing, prices=None)
+    # An ended solve has the rows of all sites.
+    prices = search.exchange.zones.spread(search.first_prices, np.array([site])).reshape(VECTOR_SHAPE)
+    return replace(missing, prices=prices, first_interval=solve.task.first_interval)
 
 
 def _select_widest(solve: Solve, is_selected: Mask) -> tuple[int, ...]:

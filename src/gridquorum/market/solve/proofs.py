@@ -12,7 +12,7 @@ from gridquorum.market.exchange.update import Exchange, Observation, average_cos
 from gridquorum.market.exchange.weights import MIN_PERSISTENT_IMBALANCE_W, compute_steps
 from gridquorum.market.solve.price_reset import find_unsupported_prices
 from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Phase, Proof, RoundInput, Search
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
 
 MAX_CLOSING_STEP_COUNT: Final = 24
 # After test 5 has failed at a price, the search may leave this fraction of its imbalance, or the tolerance.
@@ -188,6 +188,11 @@ def _list_deniers(
     if not (rows := np.flatnonzero(is_held[search.sites])).size:
         return ()
     exchange, sites = search.exchange, search.sites[rows]
+    row_prices = np.broadcast_to(
+        exchange.zones.spread(search.first_prices, rows), (len(rows), *VECTOR_SHAPE)
+    ).copy()
+    for site, prices in search.get_evaluation().input.denier_prices.items():
+        row_prices[sites == site] = prices
     is_influential = certificate.find_influential_sites(
         tolerances,
         replace(exchange.zones, site_zones=exchange.zones.site_zones[rows]),
@@ -196,7 +201,7 @@ def _list_deniers(
         certificate.find_wide_sites(width_w[..., 0])[sites],
         exchange.step_bits[rows],
         total_step_w,
-        search.first_prices,
+        row_prices,
     )
     return tuple(sites[is_influential].tolist())
 

@@ -57,6 +57,8 @@ class RoundInput(Struct, frozen=True):
     detached_sites: tuple[int, ...] = ()
     # Those that the search awaits while they have no bid, or an outdated one.
     renewable_sites: tuple[int, ...] = ()
+    # By silent site whose row is older than the first prices: the prices that it last suited.
+    denier_prices: dict[int, Int64Array] = field(default_factory=dict)
 
 
 class Proof(Struct, frozen=True):

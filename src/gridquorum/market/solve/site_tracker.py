@@ -110,6 +110,9 @@ class MissingSite(Record, frozen=True):
     # Until when its silence counts, and from when a solve may await it.
     end_ms: int
     next_wait_ms: int = 0
+    # Of a denier, if they are known: the prices that its row last suited, and their first interval.
+    prices: Int64Array | None = None
+    first_interval: int = 0
 
 
 class SiteTracker(Struct, frozen=True, dict=True):

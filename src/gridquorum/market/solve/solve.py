@@ -13,7 +13,7 @@ from gridquorum.market.core.schedule import Correction, Plan
 from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.credit.ranges import measure_range
 from gridquorum.market.exchange.certificate import find_wide_sites
-from gridquorum.market.exchange.update import Exchange, WarmStart
+from gridquorum.market.exchange.update import Exchange, WarmStart, align_intervals
 from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.budget import Budget, Stage
@@ -267,12 +267,29 @@ class Solve(Struct, frozen=True, dict=True):
             missing is None or missing.next_wait_ms <= self.time_ms
         )
 
+    @property
+    def denier_prices(self) -> dict[int, Int64Array]:
+        """By earlier denier that the proof can test: the prices that its row last suited."""
+        first_interval, is_at_offer = self.task.first_interval, self.is_at_offer
+        return {
+            site: align_intervals(missing.prices, first_interval - missing.first_interval)
+            for site in self.earlier_deniers
+            if (missing := self.missing_sites.get(site)) is not None and missing.prices is not None
+            if self.correction is None and not is_at_offer[site]
+        }
+
+    def find_tiny_sites(self, sites: list[int]) -> Mask:
+        """Return a value for each of `sites`."""
+        width_w = self.bids.bounds_w.sum(2)
+        return np.asarray((TINY_WIDTH_DIVISOR * width_w[sites] <= width_w.sum(0)).all(1))
+
     def find_unproved_sites(self) -> Mask:
         """Return the sites without a bid that deny the certificate at any prices; see `deniers.py`."""
         is_unproved = np.zeros(self.site_count, np.bool_)
-        if sites := [*self.earlier_deniers, *self.task.discarded_sites]:
-            width_w = self.bids.bounds_w.sum(2)
-            is_unproved[sites] = (TINY_WIDTH_DIVISOR * width_w[sites] > width_w.sum(0)).any(1)
+        tested_sites = self.denier_prices.keys() if self.is_closed else ()
+        sites = [site for site in self.earlier_deniers if site not in tested_sites]
+        if sites := [*sites, *self.task.discarded_sites]:
+            is_unproved[sites] = ~self.find_tiny_sites(sites)
         if (offer := self.grid_offer) is not None and self.is_at_offer[offer.site]:
             is_expected = is_unproved[offer.site] or self.tracker.is_present[offer.site]
             is_unproved[offer.site] = is_expected and self.may_await(offer.site) and self.correction is None

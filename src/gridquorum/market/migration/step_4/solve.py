@@ -4,6 +4,7 @@ from gridquorum.market.core.schedule import Schedule
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.solve.repeats import MAX_GAP_PERCENT, Repeat
+from gridquorum.market.solve.site_tracker import MissingSite
 
 
 def migrate_state_fields(old: layout_4.State) -> Fields:
@@ -12,4 +13,8 @@ def migrate_state_fields(old: layout_4.State) -> Fields:
         # The accuracy of its search is unknown.
         "repeat": copy_record(old.repeat, Repeat, gap_percent=MAX_GAP_PERCENT, is_overdue=False),
         "site_latencies_ms": {},
+        "missing_sites": {
+            site: copy_record(item, MissingSite, prices=None, first_interval=0)
+            for site, item in old.missing_sites.items()
+        },
     }
