@@ -129,6 +129,22 @@ def test_repeated_requests_get_the_same_vector_at_any_prices():
     assert np.ptp(vectors_w, 0).max() <= 3
 
 
+def test_bid_for_a_renewal_ends_the_wait_of_a_later_round():
+    district = DelayedDistrict()
+    district.slow_down(6000)
+    district.change_demand(slice(None), 100_000)
+    while not (district.state.solve and district.state.solve.tracker.blocking_sites):
+        district.open_solve()
+        district.close_round()
+    renewal_round = district.state.solve.round
+    district.close_round()
+    while not district.state.solve.tracker.blocking_sites:
+        district.close_round()
+    open_round = market.get_open_round(district.state)
+    assert open_round.awaited_sites == {SLOW_SITE}
+    assert [number for number, _ in open_round.repeated_rounds] == [1, renewal_round]
+
+
 def test_site_is_detached_until_it_is_quick_again():
     district = DelayedDistrict()
     district.slow_down(3000)

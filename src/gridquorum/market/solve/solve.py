@@ -392,6 +392,17 @@ class Solve(Struct, frozen=True, dict=True):
         is_major = find_wide_sites(self.bids.bounds_w.sum(2), MAJOR_SITE_DIVISOR).any(1)
         return frozenset(np.flatnonzero(is_major | self.tracker.find_sites(SiteState.LAGGING)).tolist())
 
+    def list_repeated_rounds(self) -> list[int]:
+        """Return some earlier rounds whose requests the open one repeats for the sites that it awaits."""
+        tracker, first_round = self.tracker, max(self.request_round, self.round - MAX_STALE_ROUND_COUNT)
+        if not (sites := list(tracker.blocking_sites)) or tracker.is_paced(self.stage):
+            return list(range(first_round, self.round))
+        numbers = set(tracker.renewal_rounds[sites].tolist())
+        if not tracker.arrival_rounds[sites].all():
+            numbers.add(self.search.first_round)
+        heard_round = tracker.heard_rounds[sites].max()
+        return sorted(item for item in numbers if heard_round < item < self.round)[:MAX_STALE_ROUND_COUNT]
+
     def is_bid_pending(self, bid: Bid) -> bool:
         return (
             bid.solve == self.number

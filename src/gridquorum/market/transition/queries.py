@@ -7,7 +7,6 @@ import numpy as np
 
 from gridquorum.market.balancing.corrections import list_check_times_ms
 from gridquorum.market.membership.verdicts import is_fresh
-from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT
 from gridquorum.market.solve.triggers import get_next_solve
 from gridquorum.market.state import State
 from gridquorum.market.transition.changes import list_change_times_ms
@@ -46,8 +45,8 @@ def get_asked_sites(state: State) -> Collection[int]:
 def get_open_round(state: State) -> OpenRound | None:
     if (solve := state.solve) is None:
         return None
-    views, first_round = state.round_views, max(solve.request_round, solve.round - MAX_STALE_ROUND_COUNT)
-    repeated_rounds = tuple(enumerate(views.views[first_round - 1 : solve.round - 1], first_round))
+    views = state.round_views
+    repeated_rounds = tuple((number, views.views[number - 1]) for number in solve.list_repeated_rounds())
     return OpenRound(
         solve.number, solve.round, solve.awaited_sites, views.open_view, solve.major_sites, repeated_rounds
     )
