@@ -43,6 +43,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Active sets](active-sets.md)
 - [An active set for each round](active-set-per-round.md)
 - [The slowest solves](stalled-searches.md)
+- [Secants, and when a large district asks everyone](secants.md)
 - [When a solve closes, publishes or fails](solve-phases.md)
 - [One time budget for a solve](solve-time-budget.md)
 - [An open solve changes its terms](solve-revisions.md)

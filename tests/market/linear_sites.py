@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridquorum.market.exchange.convexity import Answers, derive_answers
+from gridquorum.market.exchange.history import AnswerHistory
 from gridquorum.market.exchange.update import start_exchange
 from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.search import evaluate_round, open_round, save_search, start_search
@@ -77,6 +78,7 @@ class SearchRun:
         answers = Answers.create_held(held_w)
         self.search = start_search(exchange, answers, held_w[0], limits_w, self.parameters, is_cold=True)
         self.round, self.answered_rounds = 0, np.zeros(site_count, np.int64)
+        self.history = AnswerHistory.create(site_count)
         self.is_silent, self.is_awaited = np.zeros(site_count, bool), np.ones(site_count, bool)
         self.asked_counts = []
 
@@ -87,6 +89,7 @@ class SearchRun:
         exchange = start_exchange(self.parameters, width_w, save_search(old, 0), 0, zones)
         rows = np.array(withdrawn_sites, int)
         answers = old.answers.replace_rows(rows, Answers.create_held(0 * old.answers.power_w[rows]))
+        self.history = self.history.discard(np.isin(np.arange(len(limits_w)), rows))
         target_w = old.target_w if target_w is None else target_w
         self.search = start_search(
             exchange, answers, target_w, limits_w, self.parameters, False, self.round + 1
@@ -108,6 +111,7 @@ class SearchRun:
         answers = derive_answers(power_w, requests.reference_w, requests.step_bits, prices)
         answers = search.answers.replace_rows(is_answering, answers.select(is_answering))
         self.answered_rounds[search.sites[is_answering]] = self.round
+        self.history = self.history.append(search.sites, answers, is_answering)
         nobody = np.zeros_like(self.is_silent)
         round_input = RoundInput(
             self.round,
@@ -120,6 +124,7 @@ class SearchRun:
             is_awaited=self.is_awaited,
             may_close=True,
             is_past_deadline=is_past_deadline,
+            history=self.history,
         )
         self.search = evaluate_round(search, answers, round_input)
         return self.search.verdict

@@ -132,3 +132,13 @@ def clip_values(values: Int64Array, limit: int) -> Int64Array:
 
 def clamp(value: int, limit: int) -> int:
     return max(min(value, limit), -limit)
+
+
+def find_highest(scores: Int64Array, count: int) -> Mask:
+    """Return the `count` highest of `scores`. Of equal ones, the first have priority."""
+    if len(scores) <= count:
+        return np.ones(len(scores), np.bool_)
+    threshold = np.partition(scores, -count)[-count]
+    is_highest: Mask = scores > threshold
+    is_highest[(scores == threshold).nonzero()[0][: count - np.count_nonzero(is_highest)]] = True
+    return is_highest

@@ -6,7 +6,8 @@ import numpy as np
 from msgspec import Struct
 
 from gridquorum.kernels import Input, Output, kernel
-from gridquorum.market.core.arrays import Mask, RowValues
+from gridquorum.market.core.arrays import Mask, NewRows, RowValues
+from gridquorum.market.exchange.answer_layers import copy_vector
 from gridquorum.market.exchange.convexity import HISTORY_LENGTH, MAX_TERM, Answers, find_non_convex
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
@@ -64,6 +65,23 @@ class AnswerHistory(Struct, frozen=True):
                 layers[key], rows[is_in_layer] = layer.select(rows[is_in_layer]), np.arange(counts[key])
         return AnswerHistory(keys, rows, layers)
 
+    def gather_answers(self, sites: Int64Array, count: int) -> tuple[Int64Array, Int64Array]:
+        """Return the powers and gradients of the last `count` answers, by site and from the latest one on.
+
+        A site with fewer repeats its earliest one, and a site without any has 0.
+        """
+        keys, rows = self.keys[sites, :count], self.rows[sites, :count]
+        for age in range(1, count):
+            is_missing = keys[:, age] == 0
+            for locations in (keys, rows):
+                locations[is_missing, age] = locations[is_missing, age - 1]
+        keys, rows = keys.ravel(), rows.ravel()
+        power_w, gradient = np.zeros((2, len(keys), *VECTOR_SHAPE), np.int64)
+        for key in self.layers.keys() & set(keys.tolist()):
+            layer = self.layers[key]
+            _copy_answers(0, len(keys), key, keys, rows, layer.power_w, layer.gradient, power_w, gradient)
+        return power_w.reshape(-1, count, *VECTOR_SHAPE), gradient.reshape(-1, count, *VECTOR_SHAPE)
+
     def discard(self, is_discarded: Mask) -> "AnswerHistory":
         return AnswerHistory(self.keys * ~is_discarded[:, None], self.rows, self.layers)
 
@@ -101,3 +119,21 @@ def _find_suspects(
                 product += change * (power_w[index] - earlier_power_w[earlier_index]) + 4 * abs(change)
         is_large = earlier_max_gradient[earlier_row] > max_gradients[bid] - max_gradient[row]
         is_suspect[pair] = product < 0 or is_large
+
+
+@kernel
+def _copy_answers(
+    start: int,
+    stop: int,
+    key: int,
+    keys: RowValues,
+    earlier_rows: RowValues,
+    earlier_power_w: _EarlierRows,
+    earlier_gradient: _EarlierRows,
+    power_w: NewRows,
+    gradient: NewRows,
+) -> None:
+    for row in range(start, stop):
+        if keys[row] == key and 0 <= earlier_rows[row] < len(earlier_power_w):
+            copy_vector(earlier_power_w[earlier_rows[row]], power_w[row])
+            copy_vector(earlier_gradient[earlier_rows[row]], gradient[row])

@@ -4,7 +4,7 @@ The rows form an exchange of their own, whose target and feeder limits are less 
 A new selection copies only the vectors of the sites that a round has asked since the last full one.
 """
 
-from typing import Annotated, Any, Final
+from typing import Annotated, Final
 
 import numpy as np
 from msgspec import Struct
@@ -14,11 +14,8 @@ from gridquorum.kernels import Input, kernel
 from gridquorum.market.core.arrays import (
     Mask,
     NewRows,
-    NewRowValues,
     Rows,
     RowValues,
-    RowZones,
-    StepRows,
     find_rows,
     replace_rows,
 )
@@ -31,10 +28,17 @@ from gridquorum.market.exchange.update import (
     Requests,
     divide_by_steps,
 )
-from gridquorum.market.exchange.weights import MIN_WEIGHT, OCTAVE, PRICE_FLOOR, Weights, compute_steps
+from gridquorum.market.exchange.weights import (
+    MIN_WEIGHT,
+    OCTAVE,
+    PRICE_FLOOR,
+    Weights,
+    compute_steps,
+    sum_step_shares,
+)
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.steps import StepBits, compute_step_bits
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
 
 # A share's weight doubles with its price's change per round, from this fraction of the price, so many times.
 SPEED_DIVISOR: Final = 2048
@@ -43,7 +47,6 @@ MAX_SPEED_BITS: Final = 7
 # by less than this fraction of its magnitude plus PRICE_FLOOR.
 STALLING_STEP_FACTOR: Final = 2
 STALLED_PRICE_DIVISOR: Final = 128
-_WHOLE_SHARE: Final = 1 << 40
 
 
 class SiteColumns(Struct, frozen=True):
@@ -236,25 +239,4 @@ def compute_step_shares(columns: SiteColumns, exchange: Exchange, observation: O
     speeds = SPEED_DIVISOR * np.abs(observation.imbalance_price) // (np.abs(prices) + PRICE_FLOOR)
     total_bits = compute_step_bits(observation.congestion.sum_pool(zones.sum_steps(step_bits)))
     total_bits += MAX_SPEED_BITS - np.minimum(compute_step_bits(speeds), MAX_SPEED_BITS)
-    shares = np.empty(len(step_bits), np.int64)
-    _sum_step_shares(0, len(shares), zones.site_zones, step_bits, total_bits, shares)
-    return shares
-
-
-@kernel
-def _sum_step_shares(
-    start: int,
-    stop: int,
-    zones: RowZones,
-    step_bits: StepRows,
-    total_bits: Annotated[StepBits, Input(np.uint8, "zone", MARKET_COUNT, HORIZON)],
-    shares: NewRowValues,
-) -> None:
-    for row in range(start, stop):
-        share = 0
-        for market in range(MARKET_COUNT):
-            zone = zones[row, market]
-            for interval in range(HORIZON):
-                bits: Any = np.int64(total_bits[zone, market, interval]) - step_bits[row, market, interval]
-                share += _WHOLE_SHARE >> max(bits, 0)
-        shares[row] = share
+    return sum_step_shares(zones.site_zones, step_bits, total_bits)

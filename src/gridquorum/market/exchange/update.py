@@ -25,6 +25,8 @@ With D' = d' = d and no further term, this is the exchange form of ADMM. A RELAX
 D' (g + price'), with which the site stays at x except for its share of the imbalance, and has 6/5 of that.
 With linear costs, ADMM circles its optimum and hardly approaches it. A DAMPED round is a RELAXED one that
 also moves the price towards its moving average, which is near the centre of that circle.
+Except in a PLAIN round, price' or the share also makes up for the responses that the sites' last bids have
+shown to be missing (see secants.py).
 
 width is the distance between the site's signed bounds. A price moves by the imbalance over the sum of the
 steps, so the minimum weight falls wherever an imbalance persists, and a small shortage soon reaches a costly
@@ -65,6 +67,7 @@ from gridquorum.market.exchange.congestion import (
     multiply_by_total_steps,
 )
 from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.secants import RecentBids, Resistances, compute_resistances
 from gridquorum.market.exchange.weights import Logarithms, Weights
 from gridquorum.market.exchange.zones import ArrayT, Zones
 from gridquorum.protocol.encoding import Record
@@ -103,6 +106,11 @@ STANDING_STEP_DIVISOR: Final = 8
 AVERAGE_ROUND_COUNT: Final = 8
 PRICE_DAMPING_DIVISOR: Final = 8
 MAX_DEVIATION_DIVISOR: Final = 8
+# The sites' secants extend a change of the prices in so many iterations, and closing's pushes in so many.
+# They add at most this fraction of a price's magnitude plus PRICE_FLOOR.
+SEARCH_ITERATION_COUNT: Final = 8
+CLOSING_ITERATION_COUNT: Final = 4
+MAX_EXTENSION_DIVISOR: Final = 8
 
 
 class Pace(Enum):
@@ -339,9 +347,14 @@ def _find_exhausted(
 
 
 def update_exchange(
-    exchange: Exchange, observation: Observation, step_scale: int, pace: Pace, is_late: Mask
+    exchange: Exchange,
+    observation: Observation,
+    step_scale: int,
+    pace: Pace,
+    is_late: Mask,
+    recent: RecentBids | None = None,
 ) -> Exchange:
-    """Return the next round's exchange.
+    """Return the next round's exchange. Without `recent` bids, every site responds by its steps.
 
     The new price is the mean of the sites' marginal costs, weighted by their new steps. With unchanged steps
     that is ADMM's multiplier update; with changed ones, it keeps the change itself from causing imbalance.
@@ -367,8 +380,15 @@ def update_exchange(
     next_prices = clip_values(next_prices, exchange.max_price)
     imbalance_w = congestion.compute_imbalances(observation.flow_w, target_w) * ~is_exhausted
     correction = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices))
+    extension = np.zeros_like(prices)
+    if recent is not None and pace != Pace.PLAIN:
+        bids = is_moving & ~is_late, zones.site_zones, observation.answers, step_bits
+        resistances = compute_resistances(recent, *bids, free_step_w)
+        pushes = correction if is_anchored else next_prices + correction
+        extension = _extend_pushes(resistances, congestion, pushes, free_step_w * ~is_exhausted, is_anchored)
+        extension = _limit_extension(extension, next_prices)
     if is_anchored:  # Some sites cannot move, and the price no longer makes up for them.
-        correction = correction * 6 // 5
+        correction = correction * 6 // 5 + extension
     max_probe_w = free_step_w >> np.where(
         congestion.find_feeder_pools(), FEEDER_PROBE_SHIFT, exchange.probe_shift
     )
@@ -384,6 +404,8 @@ def update_exchange(
     rows = observation.is_held, width_w * has_term, answers.gradient, step_bits, request_bits
     arguments = zones.site_zones, observation.is_following, *last, *rows, next_prices, correction, is_anchored
     _compute_references(0, len(step_bits), *arguments, reference_w)
+    if not is_anchored:
+        next_prices = clip_values(next_prices + extension, exchange.max_price)
     deviations = np.zeros_like(next_prices)
     if pace == Pace.DAMPED:
         next_prices, deviations = _damp_prices(exchange, congestion, next_prices)
@@ -398,6 +420,30 @@ def update_exchange(
         min_weights=observation.min_weights,
         accepted_imbalance_w=observation.accepted_imbalance_w,
     )
+
+
+def _extend_pushes(
+    resistances: Resistances,
+    congestion: Congestion,
+    pushes: Int64Array,
+    step_w: Int64Array,
+    is_anchored: bool,
+) -> Int64Array:
+    """Return what `pushes` lack to remove the imbalance, since the sites respond less than by `step_w`.
+
+    Each iteration adds at most the first change once more, which limits the result where nobody responds.
+    """
+    extension = np.zeros_like(pushes)
+    for _ in range(CLOSING_ITERATION_COUNT if is_anchored else SEARCH_ITERATION_COUNT):
+        missing_w = resistances.sum_missing_responses(pushes + extension, not is_anchored)
+        extension = divide_by_steps(congestion.sum_pool(missing_w), step_w, pushes)
+    return extension
+
+
+def _limit_extension(extension: Int64Array, prices: Int64Array) -> Int64Array:
+    limits = (np.abs(prices) + weight_rules.PRICE_FLOOR) // MAX_EXTENSION_DIVISOR
+    limited: Int64Array = np.maximum(np.minimum(extension, limits), -limits)
+    return limited
 
 
 def _damp_prices(

@@ -9,7 +9,7 @@ update.py gives the formulas, and journal/probes-and-closing.md the evidence for
 """
 
 from math import isqrt
-from typing import Annotated, Final
+from typing import Annotated, Any, Final
 
 import numpy as np
 from msgspec import Struct
@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from gridquorum.kernels import Input, Output, kernel
 from gridquorum.market.core.arrays import (
     Mask,
+    NewRowValues,
     NewStepRows,
     RowMask,
     Rows,
@@ -83,6 +84,7 @@ _MAX_PRODUCT: Final = 1 << 61
 # Of a site's width to the sum of all other sites' in its market.
 _MAX_WIDTH_RATIO: Final = 4
 _MAX_WIDTH_W: Final = MAX_POWER_W + 1
+_WHOLE_SHARE: Final = 1 << 40
 # The least integer with each logarithm. Each integer square root halves the exponent.
 _MAX_OCTAVE: Final = 36
 _THRESHOLDS: Final = np.array(
@@ -119,7 +121,7 @@ def limit_widths(width_w: Int64Array) -> Int64Array:
     return np.where(others_w > 0, np.minimum(width_w, _MAX_WIDTH_RATIO * others_w), width_w)
 
 
-def _count_bits(value: int) -> int:
+def count_bits(value: int) -> int:
     """Return `compute_step_bits(value)`, or more from 2^36 on."""
     count = 0
     for bit in range(5, -1, -1):
@@ -129,7 +131,7 @@ def _count_bits(value: int) -> int:
 
 def _compute_logarithm(value: int) -> int:
     """Return floor(OCTAVE * log2(value)) for a positive `value` below 2^37, and -1 for 0."""
-    logarithm = OCTAVE * min(max(_count_bits(value) - 1, 0), _MAX_OCTAVE)
+    logarithm = OCTAVE * min(max(count_bits(value) - 1, 0), _MAX_OCTAVE)
     for bit in range(_OCTAVE_BITS - 1, -1, -1):
         logarithm += (1 << bit) * (value >= _THRESHOLDS[logarithm + (1 << bit)])
     return logarithm - (value <= 0)
@@ -203,8 +205,8 @@ def _compute_probe_limits(
             for interval in range(HORIZON):
                 index = (zone, market, interval)
                 min_step_w = (MIN_REQUEST_RESPONSE_W << PRICE_BITS) // (abs(prices[index]) + PRICE_FLOOR)
-                min_bits[index] = min(_count_bits(min_step_w * step_scale // full_step_scale), MAX_STEP_BITS)
-                max_bits[index] = min(_count_bits(max_probe_w[index]), MAX_STEP_BITS)
+                min_bits[index] = min(count_bits(min_step_w * step_scale // full_step_scale), MAX_STEP_BITS)
+                max_bits[index] = min(count_bits(max_probe_w[index]), MAX_STEP_BITS)
 
 
 @kernel
@@ -462,3 +464,29 @@ def _compute_share(part: int, total: int) -> int:
         part -= (divisor << bit) * is_set
         share += (1 << bit) * is_set
     return share
+
+
+def sum_step_shares(site_zones: Int64Array, step_bits: StepBits, total_bits: StepBits) -> Int64Array:
+    """Return each site's steps over its zone's `total_bits`, summed over the markets and intervals."""
+    shares = np.empty(len(step_bits), np.int64)
+    _sum_step_shares(0, len(shares), site_zones, step_bits, total_bits, shares)
+    return shares
+
+
+@kernel
+def _sum_step_shares(
+    start: int,
+    stop: int,
+    zones: RowZones,
+    step_bits: StepRows,
+    total_bits: Annotated[StepBits, Input(np.uint8, "zone", MARKET_COUNT, HORIZON)],
+    shares: NewRowValues,
+) -> None:
+    for row in range(start, stop):
+        share = 0
+        for market in range(MARKET_COUNT):
+            zone = zones[row, market]
+            for interval in range(HORIZON):
+                bits: Any = np.int64(total_bits[zone, market, interval]) - step_bits[row, market, interval]
+                share += _WHOLE_SHARE >> max(bits, 0)
+        shares[row] = share

@@ -5,10 +5,11 @@
    shares of the steps, and those with the largest regrets. If that is over half of the district, the next
    round is full. Closing and balancing keep their set.
 2. The certificate covers the standing answers. So the active set cannot end the search at prices that the
-   others' signed marginal values contradict, whoever is in it. Once only the standing answers fail it, the
-   set also has every site that counts in its test 1.
+   others' signed marginal values contradict, whoever is in it. Once only the standing answers fail it, or
+   the prices have settled, the set also has every site that counts in its test 1.
 3. A full round follows after MAX_ACTIVE_ROUND_COUNT active rounds, and whenever `search.py` demands it.
-   While the bids fail test 1 or 2, one follows once the active rounds have asked for as many bids as it does.
+   While the bids fail test 1 or 2, one follows once the active rounds have taken as long as it does.
+4. In a long search, a set with less than half of the steps has failed to move the prices, so all are asked.
 
 journal/active-set-per-round.md has the evidence for the constants.
 """
@@ -19,11 +20,11 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.core.arrays import Mask
-from gridquorum.market.exchange.certificate import find_wide_sites
+from gridquorum.market.core.arrays import Mask, find_highest
+from gridquorum.market.exchange.certificate import Tolerances, find_wide_sites
 from gridquorum.market.exchange.standing import SiteColumns, compute_step_shares
 from gridquorum.market.exchange.update import Observation
-from gridquorum.market.solve.search_state import Evaluation, Phase, Search
+from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Evaluation, Phase, Search
 from gridquorum.market.solve.site_tracker import MAX_ACTIVE_ROUND_COUNT
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
@@ -34,14 +35,32 @@ SELECTION_DIVISORS: Final = (100, 20)
 COLD_SELECTION_FACTOR: Final = 2
 # The regrets select this multiple of that number. After the search, the step shares select those too.
 REGRET_SELECTION_FACTOR: Final = 3
+# The set has all members of congested feeders, up to this fraction of the district. If there are more, as
+# behind a congested transformer, the step shares and the regrets select that many more sites instead.
+CONGESTED_SITE_DIVISOR: Final = 4
+# However few sites a round asks, it takes about this fraction of a full round's time.
+MIN_ROUND_COST_DIVISOR: Final = 6
+# The prices have settled once a round has moved none by the first fraction of its scale, and no imbalance
+# exceeds the second multiple of R.
+SETTLED_PRICE_DIVISOR: Final = 128
+SETTLED_IMBALANCE_FACTOR: Final = 4
 
 
 def count_active_round(search: Search) -> Search:
     """Add the round that has just closed to the counts of rule 3."""
     if search.standing is None:
         return replace(search, active_round_count=0, active_bid_count=0)
-    bid_count = search.active_bid_count + len(search.sites)
+    bid_count = search.active_bid_count + max(len(search.sites), search.site_count // MIN_ROUND_COST_DIVISOR)
     return replace(search, active_round_count=search.active_round_count + 1, active_bid_count=bid_count)
+
+
+def have_prices_settled(
+    tolerances: Tolerances, previous_prices: Int64Array, observation: Observation
+) -> bool:
+    """Whether answers to the next request are likely to pass test 1 until the search ends."""
+    changes = np.maximum(np.abs(tolerances.prices - previous_prices), np.abs(observation.imbalance_price))
+    is_small = np.abs(observation.imbalance_w) <= SETTLED_IMBALANCE_FACTOR * tolerances.max_imbalance_w
+    return bool((is_small & (SETTLED_PRICE_DIVISOR * changes < tolerances.scales)).all())
 
 
 def choose_asked_sites(search: Search, evaluation: Evaluation) -> Search:
@@ -57,7 +76,11 @@ def choose_asked_sites(search: Search, evaluation: Evaluation) -> Search:
     sites = _select_sites(search, columns, evaluation, evaluation.observation, is_unanswered)
     if not 0 < 2 * len(sites) <= search.site_count:
         return include_all_sites(search)
-    return search.replace_rows(search.rows.select_sites(columns, sites))
+    asked = search.replace_rows(search.rows.select_sites(columns, sites))
+    is_long = search.phase == Phase.SEARCHING and search.step_count >= LONG_STEP_COUNT
+    if is_long and asked.exchange.total_step_w.sum() < asked.exchange.standing_step_w.sum():
+        return include_all_sites(search)
+    return asked
 
 
 def include_all_sites(search: Search) -> Search:
@@ -83,28 +106,22 @@ def _select_sites(
     # An offer answers only the rounds that ask its site.
     is_selected = is_unanswered | round_input.is_at_offer
     is_selected[list(round_input.detached_sites)] = True
-    if columns.zones.feeders:
-        is_congested = np.asarray(observation.congestion.find_feeder_pools().any(2))
-        is_selected |= is_congested[columns.zones.site_zones, range(MARKET_COUNT)].any(1)
     is_selected |= find_wide_sites(columns.width_w[..., 0]).any(1)
     if regrets is not None and evaluation.needs_renewal:
         is_selected |= regrets.distant_counts > 0
     site_count, (divisor, min_divisor) = search.site_count, SELECTION_DIVISORS
     count = (isqrt(site_count) + site_count // divisor) * (COLD_SELECTION_FACTOR if search.is_cold else 1)
     count = min(count, max(site_count // min_divisor, 1))
+    if columns.zones.feeders:
+        is_congested = np.asarray(observation.congestion.find_feeder_pools().any(2))
+        is_member = is_congested[columns.zones.site_zones, range(MARKET_COUNT)].any(1)
+        if CONGESTED_SITE_DIVISOR * np.count_nonzero(is_member) <= site_count:
+            is_selected |= is_member
+        else:
+            count += site_count // (CONGESTED_SITE_DIVISOR * (1 + REGRET_SELECTION_FACTOR))
     shares = compute_step_shares(columns, search.exchange, observation)
     ranks = shares if regrets is None or search.phase != Phase.SEARCHING else regrets.ranks
     for scores, score_count in ((shares, count), (ranks, REGRET_SELECTION_FACTOR * count)):
         (candidates,) = (~is_selected).nonzero()
-        is_selected[candidates[_find_highest(scores[candidates], score_count)]] = True
+        is_selected[candidates[find_highest(scores[candidates], score_count)]] = True
     return (is_selected & ~round_input.is_contained).nonzero()[0]
-
-
-def _find_highest(scores: Int64Array, count: int) -> Mask:
-    """Return the `count` highest of `scores`. Of equal ones, the first have priority."""
-    if len(scores) <= count:
-        return np.ones(len(scores), np.bool_)
-    threshold = np.partition(scores, -count)[-count]
-    is_highest: Mask = scores > threshold
-    is_highest[(scores == threshold).nonzero()[0][: count - np.count_nonzero(is_highest)]] = True
-    return is_highest

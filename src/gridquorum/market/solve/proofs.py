@@ -10,6 +10,7 @@ from gridquorum.market.exchange import certificate
 from gridquorum.market.exchange.certificate import Regrets, SiteRegrets, Tolerances
 from gridquorum.market.exchange.update import Exchange, Observation, average_costs, sum_responses
 from gridquorum.market.exchange.weights import MIN_PERSISTENT_IMBALANCE_W, compute_steps
+from gridquorum.market.solve.active_set import have_prices_settled
 from gridquorum.market.solve.price_reset import find_unsupported_prices
 from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Phase, Proof, RoundInput, Search
 from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
@@ -42,10 +43,9 @@ def check_search(search: Search, observation: Observation) -> Search:
         if gap_percent > search.gap_percent or has_stale_site:
             return search
         return replace(search, prices=prices, gap_percent=gap_percent)
-    has_two_rounds, search = (
-        search.prices is not None,
-        replace(search, prices=prices, gap_percent=gap_percent),
-    )
+    has_two_rounds = search.prices is not None
+    has_settled = search.prices is not None and have_prices_settled(tolerances, search.prices, observation)
+    search = replace(search, prices=prices, gap_percent=gap_percent)
     is_waiting = bool((round_input.is_held & round_input.is_awaited).any())
     has_converged = has_two_rounds and (round_input.may_close or is_waiting) and search.failing_signs is None
     has_converged = has_converged and certificate.are_bids_optimal(tolerances, regrets)
@@ -55,7 +55,8 @@ def check_search(search: Search, observation: Observation) -> Search:
     evaluation = replace(evaluation, site_regrets=site_regrets)
     if not certificate.are_bids_optimal(tolerances, regrets):
         needs_full_round = evaluation.needs_full_round or search.active_bid_count >= search.site_count
-        evaluation = replace(evaluation, needs_full_round=needs_full_round, needs_renewal=may_close)
+        needs_renewal = may_close or (has_settled and standing is not None)
+        evaluation = replace(evaluation, needs_full_round=needs_full_round, needs_renewal=needs_renewal)
         return replace(search, evaluation=evaluation)
     if not may_close:
         return replace(search, evaluation=evaluation, is_idle=has_converged)

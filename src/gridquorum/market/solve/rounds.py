@@ -109,6 +109,7 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
         is_awaited=solve.is_awaited,
         may_close=not (is_forced or solve.is_waiting),
         is_past_deadline=is_balancing or (solve.is_past_search_deadline and not is_forced),
+        history=bids.history,
         denier_prices=solve.denier_prices,
         detached_sites=tuple(np.flatnonzero(is_detached).tolist()),
         renewable_sites=tuple(np.flatnonzero(is_detached & find_renewable_sites(solve, parameters)).tolist()),

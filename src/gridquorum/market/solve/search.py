@@ -31,6 +31,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.infeasibility import is_infeasibility_proven
+from gridquorum.market.exchange.secants import RecentBids
 from gridquorum.market.exchange.update import (
     Exchange,
     Observation,
@@ -84,6 +85,8 @@ SMALL_IMBALANCE_DIVISOR: Final = 4
 SHRUNK_SCALE_SHIFT: Final = 3
 # Balancing has time for few full rounds, so each is followed by this many active ones.
 BALANCING_ACTIVE_ROUND_COUNT: Final = 8
+# The same in a long search. A run of full rounds would leave a large district's slower validators behind.
+LONG_ACTIVE_ROUND_COUNT: Final = 2
 
 
 def start_search(
@@ -212,7 +215,9 @@ def open_round(search: Search, is_full: bool = False, standing_sites: Int64Array
         pace = Pace.DAMPED if is_damped else Pace.RELAXED
         pace = Pace.PLAIN if search.exchange.is_anchored else pace
     is_late = round_input.is_late[asked.sites]
-    exchange = update_exchange(asked.exchange, observation, evaluation.step_scale, pace, is_late)
+    # The secants have been evaluated only in districts of this size; see journal/secants.md.
+    recent = RecentBids(round_input.history, asked.sites) if search.uses_active_sets else None
+    exchange = update_exchange(asked.exchange, observation, evaluation.step_scale, pace, is_late, recent)
     asked = replace(asked, exchange=exchange, evaluation=None, verdict=None, failing_signs=None)
     return asked if evaluation.is_reset is None else reset_prices(asked, evaluation.is_reset)
 
@@ -322,5 +327,5 @@ def _needs_full_round(search: Search, round_input: RoundInput) -> bool:
     if not search.uses_active_sets or (search.is_cold and bid_count < COLD_FULL_BID_COUNT):
         return True
     if not round_input.is_past_deadline:
-        return search.step_count >= LONG_STEP_COUNT
+        return search.step_count >= LONG_STEP_COUNT and search.active_round_count >= LONG_ACTIVE_ROUND_COUNT
     return search.active_round_count >= BALANCING_ACTIVE_ROUND_COUNT

@@ -11,12 +11,13 @@ from msgspec.structs import replace
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.certificate import SiteRegrets, Tolerances
 from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.history import AnswerHistory
 from gridquorum.market.exchange.standing import AskedRows, StandingSites
 from gridquorum.market.exchange.update import Exchange, Observation
 from gridquorum.market.solve.errors import SolveError
 from gridquorum.protocol.units import Int64Array
 
-# A search of this many steps asks all sites, and is not repeated for a price reset.
+# A search of this many steps asks all sites more often, and is not repeated for a price reset.
 LONG_STEP_COUNT: Final = 80
 
 
@@ -53,6 +54,7 @@ class RoundInput(Struct, frozen=True):
     # Whether the search may end. While it may not, its steps are not counted.
     may_close: bool
     is_past_deadline: bool
+    history: AnswerHistory
     # The held sites whose last bids stand, and count in the certificate; see `renewals.py`.
     detached_sites: tuple[int, ...] = ()
     # Those that the search awaits while they have no bid, or an outdated one.
@@ -88,7 +90,7 @@ class Evaluation(Struct, frozen=True):
     needs_full_round: bool
     # Of all sites; None unless the round has tested them.
     site_regrets: SiteRegrets | None = None
-    # Whether the bids of the asked sites pass tests 1 to 3, but not together with the standing ones.
+    # Whether the standing bids fail test 1 or 2 at prices that have settled.
     needs_renewal: bool = False
     # By detached site whose bid could change the result: as in `SiteRegrets`.
     outdated_ranks: dict[int, int] = field(default_factory=dict)
