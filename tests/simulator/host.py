@@ -104,7 +104,7 @@ class Host:
             # Sending may have crashed the host.
             for job in effects.jobs if self.node else ():
                 if job.kind == JobKind.EXECUTION:
-                    _parent, context, _batches = job.run.args
+                    _parent, context, *_ = job.run.args
                     self.cluster.votes.record_complete_block(self, context)
                 if delay_ms := self.cluster.settings.worker_delay_ms:
                     delay_ms *= self.cluster.random.expovariate(1)

@@ -22,11 +22,11 @@ class CostlyHost(TimedHost):
         super().create_node()
         execute, self.max_evidence_count = self.node.chain.execute, 0
 
-        def execute_with_cost(parent, context, batches):
+        def execute_with_cost(parent, context, batches, digest):
             count = sum(type(entry.payload) is VoteEvidence for batch in batches for entry in batch.entries)
             self.max_evidence_count = max(self.max_evidence_count, count)
             self._scheduler.now_ms += EVIDENCE_MS * count
-            return execute(parent, context, batches)
+            return execute(parent, context, batches, digest)
 
         self.node.chain.execute = execute_with_cost
 

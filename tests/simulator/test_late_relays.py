@@ -24,7 +24,7 @@ def cluster(create_cluster, monkeypatch):
     return cluster
 
 
-def delay_execution(cluster, is_delayed):
+def delay_execution(cluster, is_delayed, delay_ms=EXECUTION_MS):
     """Return a list that receives the heights of the delayed blocks."""
     host, heights = cluster.hosts[SLOW_INDEX], []
     finish_job = host.node.finish_job
@@ -32,7 +32,7 @@ def delay_execution(cluster, is_delayed):
     def finish_job_later(job, result):
         if job.kind == JobKind.EXECUTION and not heights and is_delayed(result.header):
             heights.append(result.context.height)
-            cluster.scheduler.call_later(EXECUTION_MS, host._handle_input, finish_job, job, result)
+            cluster.scheduler.call_later(delay_ms, host._handle_input, finish_job, job, result)
         else:
             finish_job(job, result)
 
@@ -74,3 +74,11 @@ def test_standby_sends_the_rows_before_the_late_relay_can(cluster, monkeypatch):
     wait_until(cluster, "the last block", SOLVE_TIMEOUT_MS, lambda: heights)
     cluster.scheduler.run_for(EXECUTION_MS / 3)
     assert receivers == {(site, heights[0]) for site in sites}
+
+
+def test_validator_that_lags_checks_no_signature_of_a_certified_block(cluster, monkeypatch):
+    node, digests = cluster.hosts[SLOW_INDEX].node, []
+    execute, heights = node.chain.execute, delay_execution(cluster, bool, 40)
+    monkeypatch.setattr(node.chain, "execute", lambda *items: digests.append(items[3]) or execute(*items))
+    wait_until(cluster, "it has caught up", 1000, lambda: heights and node.chain.height > heights[0] + 6)
+    assert digests[0] is None and node.store.read_header(heights[0] + 1).digest in digests

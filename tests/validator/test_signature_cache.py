@@ -1,5 +1,8 @@
 """The cache returns a result only for the digest that it was stored for."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import numpy as np
 
 from gridquorum.protocol.entry_table import EntryTable
@@ -48,3 +51,26 @@ def test_bids_and_readings_of_all_sites_are_kept_after_the_district_has_grown(mo
     is_valid = (random.random(len(digests)) < 0.5).tolist()
     check_table(signatures, digests, is_valid, monkeypatch)
     assert check_table(signatures, digests, is_valid, monkeypatch) == (is_valid, [])
+
+
+def test_execution_waits_for_a_running_precheck_and_repeats_none_of_its_checks(monkeypatch):
+    signatures, table = (
+        SignatureCache(bytes(32), 1),
+        create_table(np.arange(64, dtype=np.uint8).reshape(2, 32)),
+    )
+    has_started, may_end, calls = threading.Event(), threading.Event(), []
+
+    def check_signatures(_table, indexes, *_):
+        calls.append(indexes.tolist())
+        has_started.set()
+        may_end.wait(10)
+        return indexes == 0
+
+    monkeypatch.setattr(cache, "check_signatures", check_signatures)
+    with ThreadPoolExecutor() as threads:
+        threads.submit(signatures.precheck_signatures, table)
+        has_started.wait(10)
+        execution = threads.submit(signatures.check_after_prechecks, table, np.arange(2))
+        wait([execution], 0.05)
+        may_end.set()
+    assert (execution.result().tolist(), calls) == ([True, False], [[0, 1]])

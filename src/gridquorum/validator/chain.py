@@ -134,9 +134,22 @@ class Chain:
         self._executed[executed.header.digest] = executed
         return executed
 
-    def execute(self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
-        """Safe on any thread."""
-        return execute_batches(parent.state, context, batches, self._signatures.check_signatures)
+    def execute(
+        self,
+        parent: ExecutedBlock,
+        context: Context,
+        batches: tuple[Batch, ...],
+        digest: Digest | None = None,
+    ) -> ExecutedBlock:
+        """Safe on any thread. `digest` is that which a quorum has signed in this view, if one has.
+
+        A result with that digest needs no signature checks, since honest validators have done them.
+        """
+        if digest is not None:
+            executed = execute_batches(parent.state, context, batches, _accept_signatures)
+            if executed.header.digest == digest:
+                return executed
+        return execute_batches(parent.state, context, batches, self._signatures.check_after_prechecks)
 
     def find_missing_digest(self, digest: Digest) -> Digest | None:
         """The highest block that is needed to link this one to the tip, if any could."""

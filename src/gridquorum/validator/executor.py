@@ -4,8 +4,10 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from gridquorum.consensus.simplex import Simplex
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Batch, Context
+from gridquorum.protocol.encoding import Digest
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import JobKind, Outbox
@@ -28,6 +30,7 @@ class Executor:
 
     def __init__(
         self,
+        simplex: Simplex,
         chain: Chain,
         store: Store,
         limits: Limits,
@@ -36,8 +39,11 @@ class Executor:
         outbox: Outbox,
     ) -> None:
         self.is_busy = False
+        # Whether a quorum had signed the running job's view at its start, as for a validator that lags.
+        self.is_executing_certified = False
         # Of the latest job that has finished.
         self.timing = ExecutionTiming()
+        self._simplex = simplex
         self._chain = chain
         self._store = store
         self._limits = limits
@@ -70,9 +76,11 @@ class Executor:
         self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...], callback: Callback
     ) -> None:
         start_ms, self.is_busy = self._clock.get_monotonic_ms(), True
+        digest = self._find_certified_digest(context.view)
+        self.is_executing_certified = digest is not None
 
         def finish_job(executed: ExecutedBlock) -> None:
-            self.is_busy = False
+            self.is_busy = self.is_executing_certified = False
             share, end_ms = self._limits.get_usual_share(batches), self._clock.get_monotonic_ms()
             self.timing = ExecutionTiming(start_ms, end_ms, share * (end_ms - start_ms))
             self._stage_times.record_work(Work.EXECUTION, start_ms, share)
@@ -80,9 +88,14 @@ class Executor:
 
         # The disk writes the batches during the execution.
         self._outbox.start_job(JobKind.WRITE, self._store.stage_batches(batches), lambda _: None)
-        self._outbox.start_job(
-            JobKind.EXECUTION, partial(self._chain.execute, parent, context, batches), finish_job
-        )
+        run = partial(self._chain.execute, parent, context, batches, digest)
+        self._outbox.start_job(JobKind.EXECUTION, run, finish_job)
+
+    def _find_certified_digest(self, view: int) -> Digest | None:
+        simplex = self._simplex
+        certificates = (simplex.notarizations.get(view), simplex.finalization, *simplex.earlier_finalizations)
+        statements = (certificate.statement for certificate in certificates if certificate)
+        return next((statement.block_digest for statement in statements if statement.view == view), None)
 
     def _keep_prediction(self, executed: ExecutedBlock) -> None:
         self._stage_times.mark(Stage.PREDICTION)

@@ -122,7 +122,7 @@ class Node:
         )
         self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, outbox)
         self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
-        self.executor = executor = Executor(chain, store, limits, self.stage_times, clock, outbox)
+        self.executor = executor = Executor(simplex, chain, store, limits, self.stage_times, clock, outbox)
         self.voter = Voter(simplex, chain, executor, dissemination, pacemaker, limits)
         self._proposal_repair = ProposalRepair(simplex, self.voter, pacemaker, outbox)
         self.leader_monitor = LeaderMonitor(

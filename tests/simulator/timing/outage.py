@@ -48,9 +48,9 @@ class BudgetedHost(TimedHost):
         super().create_node()
         execute, step = self.node.chain.execute, self.node.step
 
-        def execute_with_cost(parent, context, batches):
+        def execute_with_cost(parent, context, batches, digest):
             self._spend_exactly(ENTRY_EXECUTION_MS * count_other_entries(batches))
-            return execute(parent, context, batches)
+            return execute(parent, context, batches, digest)
 
         def step_with_cost():
             batch_count = len(self.node.dissemination.pool.batches)

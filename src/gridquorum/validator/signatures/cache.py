@@ -37,7 +37,8 @@ class SignatureCache:
         self._lanes = lanes
         self.has_lanes = lanes != NO_LANES
         self._lock = threading.Lock()
-        self._bucket_count = 0
+        self._precheck_end = threading.Condition()
+        self._bucket_count = self._precheck_count = 0
         self.set_site_count(site_count)
 
     def set_site_count(self, site_count: int) -> None:
@@ -70,6 +71,25 @@ class SignatureCache:
             is_valid[is_unchecked] = checked = check_signatures(table, unchecked, self._district, self._lanes)
             self._add_results(digests, unchecked, checked)
         return is_valid
+
+    def precheck_signatures(self, table: EntryTable) -> BoolArray:
+        with self._precheck_end:
+            self._precheck_count += 1
+        try:
+            return self.check_signatures(table, np.arange(len(table)))
+        finally:
+            with self._precheck_end:
+                self._precheck_count -= 1
+                if not self._precheck_count:
+                    self._precheck_end.notify_all()
+
+    def check_after_prechecks(
+        self, table: EntryTable, indexes: Int64Array, district: Digest | None = None
+    ) -> BoolArray:
+        """A SignatureChecker for an execution, which would otherwise repeat the checks that are running."""
+        with self._precheck_end:
+            self._precheck_end.wait_for(lambda: not self._precheck_count)
+        return self.check_signatures(table, indexes, district)
 
     def _get_results(self, digests: Int64Array, indexes: Int64Array) -> _Results:
         results = np.empty(len(indexes), np.uint8)

@@ -26,7 +26,7 @@ MAX_CHECKS_PER_NEW_SITE: Final = 2
 # Of the district's sites. Without workers, input is read between two jobs. A job has at least one batch.
 JOB_ENTRY_SHARE: Final = 1 / 8
 # With workers, any number of jobs can be pending, so a job is only as large as its fixed cost demands.
-WORKER_JOB_ENTRY_COUNT: Final = MAX_BATCH_ENTRY_COUNT * 3 // 4
+WORKER_JOB_ENTRY_COUNT: Final = MAX_BATCH_ENTRY_COUNT // 2
 # Jobs shrink towards the end of a round, since the proposal waits for the last one.
 MAX_UNCHECKED_PER_MISSING_SITE: Final = 2
 
@@ -80,12 +80,12 @@ class Prechecker:
         self._outbox.start_job(JobKind.PRECHECK, partial(self._check_batches, batches), finish)
 
     def _check_batches(self, batches: list[PooledBatch]) -> list[bool]:
-        """As one table, whose entries fill the lanes better. An execution checks the rest on all threads."""
-        if self._has_workers and self._executor.is_busy:
+        """As one table, whose entries fill the lanes better."""
+        if self._executor.is_executing_certified:
             return []
         tables = [pooled.batch.table for pooled in batches]
         table = EntryTable.concatenate(tables)
-        is_invalid = ~self._cache.check_signatures(table, np.arange(len(table)))
+        is_invalid = ~self._cache.precheck_signatures(table)
         return [
             tuple(is_invalid[end - len(table) : end].nonzero()[0].tolist()) == pooled.batch.forged_indexes
             for pooled, table, end in zip(batches, tables, accumulate(map(len, tables)), strict=True)
