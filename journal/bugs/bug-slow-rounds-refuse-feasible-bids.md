@@ -5,7 +5,9 @@
 **Cause.** The search deadline comes while a price is still climbing to a costly device. Balancing then shrinks the steps faster than the price rises, and ends as `unconverged`.
 The releases and the containment treat that like a proof of infeasibility.
 
-**Not fixed.** One attempt deferred the plan and resumed the search, but only in place of a final failure. It changed nothing, since these solves go on to a release or a retry.
-Resuming before those too is untried. It would leave a retry against a false bid about 10 s less.
+**Fix.** Balancing keeps its steps while an imbalance beyond the tolerance falls by less than a quarter in a round, and moves its price by a quarter or more. Smaller steps cannot push harder there, since a round's price change is limited. They shrink again once a device responds, or the price has reached its maximum.
+The four solves of seed 590012 that failed at 1,000 and 1,200 ms are now published. An earlier attempt resumed the search in place of a final failure, and changed nothing, since these solves go on to a release or a retry.
 
-**Test.** `tests/oracle/test_slow_rounds.py`, which is expected to fail.
+**Cost.** A real shortage takes a few more rounds to fail if the deadline comes before its price has reached the maximum. In 120 other solves with rounds of 1,200 ms, the rounds and the certificates were the same as before.
+
+**Test.** `tests/oracle/test_slow_rounds.py`.

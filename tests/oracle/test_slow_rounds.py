@@ -1,10 +1,8 @@
 """Rounds that reach the search deadline before the prices have reached a costly device."""
 
-from tests.known_bugs import mark_known_bug
 from tests.oracle.differential import run_district
 
 
-@mark_known_bug("an unconverged search is contained like an infeasible one")
 def test_feasible_solve_with_slow_rounds_refuses_no_bid():
     verdicts = run_district(590012, solve_count=5, max_site_count=16, fault="none", round_ms=1200)
     assert [verdict.list_violations() for verdict in verdicts] == [[]] * 5

@@ -12,7 +12,7 @@
 3. The search resumes if a site returns or is discarded, or if closing fails: by test 4 or 5, at the maximum
    price, or after too many steps. A failure tightens test 3, so no cycle can repeat.
 4. Both become BALANCING at the caller's deadline, or after MAX_STEP_COUNT steps. That shrinks the steps until
-   the vectors balance. Only a round with a smaller duality gap still moves the prices.
+   the vectors balance, unless a price is still climbing. Only a round with a smaller duality gap still moves the prices.
 5. A round is a *step* if sites with 7/8 of the step weight have answered since the last step, or if the
    deadline has passed. Only steps count towards a limit or shrink the step scale, so delaying bids gains a
    leader nothing.
@@ -76,6 +76,8 @@ UNDAMPED_STEP_COUNT: Final = 16
 MIN_STEP_SCALE: Final = 4
 # What a balancing step leaves of the step scale: if no site is late, and if one is.
 BALANCING_SCALE_EIGHTHS: Final = (3, 5)
+# It leaves all of it while a price moves by this fraction of itself, and its imbalance falls by less.
+CLIMBING_DIVISOR: Final = 4
 # A round is a step once no more than this fraction of the step weight has yet to answer.
 MISSING_STEP_DIVISOR: Final = 8
 # From a cold start all sites have far to move. Its rounds are full until they have asked for this many bids.
@@ -301,6 +303,7 @@ def _choose_step_scale(search: Search, round_input: RoundInput, is_step: bool) -
     exchange, proof = search.exchange, search.proof
     if search.phase == Phase.BALANCING:
         is_shrunk = is_step and search.verdict not in (Verdict.CERTIFIED, Verdict.PROVISIONAL)
+        is_shrunk = is_shrunk and not _is_price_climbing(search)
         has_late_site = bool((round_input.is_late & round_input.is_awaited).any())
         eighths = BALANCING_SCALE_EIGHTHS[has_late_site] if is_shrunk else 8
         return max(exchange.step_scale * eighths // 8, MIN_STEP_SCALE)
@@ -320,6 +323,18 @@ def _choose_step_scale(search: Search, round_input: RoundInput, is_step: bool) -
     is_hard = HARD_PUSH_DIVISOR * np.abs(observation.imbalance_price) > proof.tolerances.scales
     is_hard &= np.abs(observation.imbalance_w) > HARD_PUSH_TOLERANCE_FACTOR * search.balance_tolerance_w
     return max(step_scale, exchange.step_scale >> (not is_hard.any()))
+
+
+def _is_price_climbing(search: Search) -> bool:
+    """Whether a price has yet to reach a costly device, which could not follow it with smaller steps."""
+    exchange, observation = search.exchange, search.get_evaluation().observation
+    if observation is None:
+        return False
+    imbalance_w, previous_w = observation.accepted_imbalance_w, exchange.accepted_imbalance_w
+    removed_w = (previous_w - imbalance_w) * np.sign(previous_w)
+    is_persistent = CLIMBING_DIVISOR * removed_w < np.abs(previous_w)
+    is_fast = CLIMBING_DIVISOR * np.abs(observation.imbalance_price) >= np.abs(exchange.requests.zone_prices)
+    return bool((is_persistent & is_fast & (np.abs(imbalance_w) > search.balance_tolerance_w)).any())
 
 
 def _needs_full_round(search: Search, round_input: RoundInput) -> bool:
