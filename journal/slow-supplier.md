@@ -35,6 +35,19 @@ These are the means of the answers until tests 1 to 3 pass, in a floating-point 
 
 So all of the gain comes from the slopes.
 
+## Several requests in flight
+
+A floating-point prototype compared the policies on 16 warm searches of four districts of 20 sites, with a latency of 20 rounds and the same model. It is in the commit "Compare one request at a time with requests in flight", as `benchmarks/requests_in_flight.py`.
+
+| Requests | Latencies until tests 1 to 3 pass: mean / maximum |
+| --- | --- |
+| **One at a time**, on a slow link or to a slow optimizer | 5.0 / 9.3 |
+| One in every round, on a slow link | 3.3 / 8.0 |
+| One in every round, to a slow optimizer | 6.9 / over 30 |
+
+A slow optimizer then starts on a request that does not yet reflect its last answer. The gain on a link is an upper bound, since the prototype stops at the first request whose answer would pass, and a real solve would have moved on by then.
+Using it would need a test of which kind a site is, and rounds that never pause. So I kept one request at a time.
+
 ## What failed
 
 The figures are the mean seconds until a certified plan, in simulated time with 30 sites and eight seeds. The chosen rules take 17.6 s.
@@ -44,6 +57,7 @@ The figures are the mean seconds until a certified plan, in simulated time with 
 - **Not counting modelled rounds as steps.** Nothing then damps the prices: 41.7 s.
 - **Ending the modelled rounds on the duality gap alone.** Near the optimum they ended after one round with the imbalance unchanged, and one repeat took 17 answers.
 - **Giving up a closing around the standing bid after one round without progress.** The first anchored round often raises the imbalance: 20.9 s. It now ends when a price runs away.
+- **Balancing with sites that are a few rounds late.** With 40 of 400 sites on 4G, each late answer undid the balance, which stayed at 100 to 700 kW for 48 rounds. One plan took 24.7 s. Such sites now stand too, and it took 6.5 s.
 - **An early plan at any gap.** After an outage, one had a price of 0.22 instead of 0.40.
 - **A least slope of 1/32 of the site's width**, instead of 1/4096: 21.2 s.
 

@@ -112,6 +112,26 @@ def test_site_gets_no_request_while_it_may_be_computing(kind, delay_ms):
     assert len(times_ms) > 2 and np.diff(times_ms).min() >= delay_ms
 
 
+@pytest.mark.parametrize(("kind", "delay_ms"), CASES)
+def test_early_plan_has_the_prices_of_a_round_that_the_slow_site_has_answered(kind, delay_ms):
+    solves = [state.solve for state in run_roll(kind, delay_ms).states if state.solve]
+    balancing = [solve for solve in solves if solve.is_early_plan]
+    assert all(solve.search.prices is solve.slow.resumed.prices for solve in balancing)
+    assert balancing
+
+
+def test_site_that_misses_a_round_of_an_early_plan_stands_too():
+    district, slow_site, states, _ = run_roll.__wrapped__("grid", 2100)
+    late_site = next(site for site in range(len(district.agents)) if site != slow_site)
+    district.agents[late_site].apply_faults = lambda entry, *_: [(entry, 250)]
+    states.clear()
+    district.run_until(2 * ROLL_MINUTE + 1)
+    first, *later = (state for state in states if state.solve and state.solve.is_early_plan)
+    assert market.get_request(first, late_site) and later
+    assert not any(market.get_request(state, late_site) for state in later)
+    assert all(plan.rounds.all() for plan, _ in list_plans(states))
+
+
 def test_lost_request_is_repeated():
     district, site, *_ = run_roll.__wrapped__("energy_centre", 2100)
     lost_bids = []

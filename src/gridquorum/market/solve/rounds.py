@@ -27,6 +27,7 @@ from gridquorum.market.solve.slow_exchange import (
     advance_model,
     describe_slow_sites,
     has_slow_sites,
+    keep_signed_prices,
     lacks_slow_answer,
     open_slow_round,
     record_pace,
@@ -70,6 +71,7 @@ def _advance_search(solve: Solve, parameters: MarketParameters, has_new_site: bo
     was_searching, was_overdue = (solve.search.phase == phase for phase in (Phase.SEARCHING, Phase.BALANCING))
     round_input = _describe_round(solve, parameters)
     search = evaluate_round(remove_predictions(solve, round_input), solve.bids.answers, round_input)
+    search = keep_signed_prices(solve, search)
     solve = replace(solve, search=search)
     if was_searching and search.phase == Phase.BALANCING:
         # Shrinking steps will move the vectors and weights away from the optimum.

@@ -46,6 +46,8 @@ MODELLED_IMBALANCE_DIVISOR: Final = 4
 MAX_STANDING_ROUND_COUNTS: Final = {Phase.SEARCHING: 0, Phase.CLOSING: 12, Phase.BALANCING: 48}
 # Closing around STANDING bids has stalled once it has moved a price by this fraction of the maximum.
 STALLED_PRICE_DIVISOR: Final = 16
+# At most this fraction of the sites stand in a balancing.
+LATE_SITE_DIVISOR: Final = 2
 # Rule 4 applies after this many answers, if the next could come after this fraction of the timeout.
 MIN_ANSWER_COUNT: Final = 2
 EARLY_PLAN_TIMEOUT_DIVISOR: Final = 8
@@ -165,6 +167,14 @@ def remove_predictions(solve: Solve, round_input: RoundInput) -> Search:
     )
 
 
+def keep_signed_prices(solve: Solve, search: Search) -> Search:
+    """Balancing around STANDING sites must not move the prices, since its duality gap lacks their regrets."""
+    resumed = solve.slow.resumed
+    return (
+        search if resumed is None else replace(search, prices=resumed.prices, gap_percent=resumed.gap_percent)
+    )
+
+
 def open_slow_round(solve: Solve, was_overdue: bool) -> Solve | None:
     """Open the round after an evaluated one that was not MODELLED. Return None without a model."""
     slow, search = solve.slow, solve.search
@@ -260,15 +270,30 @@ def _balance_around(solve: Solve, model: ResponseModel) -> Solve:
 def _open_round(solve: Solve, model: ResponseModel, mode: SlowMode) -> Solve:
     slow, round_number = solve.slow, solve.round + 1
     first_round = slow.first_round if mode == slow.mode else round_number
+    sites = model.sites
     if mode == SlowMode.STANDING:
-        solve = renew_requests(solve, open_round(solve.search, standing_sites=model.sites))
+        sites = _list_standing_sites(solve, model)
+        solve = renew_requests(solve, open_round(solve.search, standing_sites=sites))
     else:
         # The table keeps the signed answers, which predictions may have replaced in the search.
         bids = solve.include_all_rows().bids
         solve = replace(renew_requests(solve, open_round(solve.search, is_full=True)), bids=bids)
     slow = replace(slow, mode=mode, first_round=first_round, busy_sites=())
     solve = replace(solve, slow=slow, round=round_number)
-    return solve if mode == SlowMode.ASKED else _skip_sites(solve, model.sites)
+    return solve if mode == SlowMode.ASKED else _skip_sites(solve, sites)
+
+
+def _list_standing_sites(solve: Solve, model: ResponseModel) -> Int64Array:
+    """A site that misses a round of balancing stands too. Its late answers would each undo the balance."""
+    if solve.slow.mode != SlowMode.STANDING or solve.slow.resumed is None:
+        return model.sites
+    bids, round_input = solve.bids, solve.search.get_evaluation().input
+    is_standing = np.ones(solve.site_count, np.bool_)
+    is_standing[bids.sites] = False
+    is_late = (0 < bids.answered_rounds) & (bids.answered_rounds < solve.round) & ~round_input.is_held
+    if LATE_SITE_DIVISOR * (is_standing | is_late).sum() <= solve.site_count:
+        is_standing |= is_late
+    return np.flatnonzero(is_standing)
 
 
 def _skip_sites(solve: Solve, sites: Int64Array) -> Solve:
