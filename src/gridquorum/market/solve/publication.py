@@ -87,7 +87,7 @@ def _record_search(state: State, solve: Solve, warm_start: WarmStart, deniers: t
         margin_cuts=solve.task.margin_cuts,
         is_ramp_relaxed=Revision.RAMPS in solve.task.revisions,
         is_repeat_due=is_due or lacks_slow_answers(solve, state.site_latencies_ms, deniers),
-        repeat=create_repeat(solve),
+        repeat=create_repeat(solve, state.repeat),
     )
 
 

@@ -25,7 +25,7 @@ from gridquorum.protocol.units import Int64Array
 
 # This many provisional plans fit between a roll and the next one.
 MAX_OVERDUE_REPEAT_COUNT: Final = 12
-# A repeat has made progress if it leaves less than this of the duality gap.
+# A repeat has made progress if it leaves less than this of the least duality gap so far.
 PROGRESS_EIGHTHS: Final = 7
 # A larger gap is stored as this.
 MAX_GAP_PERCENT: Final = 1 << 62
@@ -37,9 +37,11 @@ class Repeat(Record, frozen=True):
     search: WarmStart | None = None
     range_extensions_w: tuple[Annotated[Int64Array, BY_SITE], ...] = ()
     min_allowed_w: Annotated[Int64Array, BY_SITE] | None = None
-    # The `Search.gap_percent` of `search`, and whether it has had all of a solve's time.
+    # The `Search.gap_percent` of `search`.
     gap_percent: int = 0
-    is_overdue: bool = False
+    # The least one of the overdue solves in a row so far, and whether the last of them has made progress.
+    min_gap_percent: int | None = None
+    has_progressed: bool = False
 
     def get_accurate_search(self) -> WarmStart | None:
         """Apply rule 3. Another solve has other terms, to which its steps must adapt undamped."""
@@ -55,22 +57,24 @@ def is_repeat_due(solve: Solve, last: Repeat, overdue_count: int, deniers: tuple
     if solve.postponed_task is not None:
         return True
     if solve.search.phase == Phase.BALANCING:
-        has_progressed = 8 * solve.search.gap_percent < PROGRESS_EIGHTHS * last.gap_percent
-        return has_progressed or not (solve.task.is_repeat and last.is_overdue)
+        # The gap of a search that converges is noisy, so one repeat without progress may follow one with it.
+        is_first = not solve.task.is_repeat or last.min_gap_percent is None
+        return is_first or last.has_progressed or _has_progressed(solve, last)
     # A site that is down, or that leaves every solve, would otherwise cause repeats without end.
     may_help = solve.tracker.is_present | solve.is_at_offer
     return not solve.task.is_repeat and any(may_help[site] and solve.may_await(site) for site in deniers)
 
 
-def create_repeat(solve: Solve) -> Repeat:
-    """Return what follows from the published `solve`."""
+def create_repeat(solve: Solve, last: Repeat) -> Repeat:
+    """Return what follows from the published `solve`. `last` is from the solve before it."""
     if solve.is_certified:
         return Repeat()
-    repeat = Repeat(
-        solve.unfinished_search,
-        gap_percent=min(solve.search.gap_percent, MAX_GAP_PERCENT),
-        is_overdue=solve.search.phase == Phase.BALANCING and not solve.is_early_plan,
-    )
+    gap_percent = min(solve.search.gap_percent, MAX_GAP_PERCENT)
+    repeat = Repeat(solve.unfinished_search, gap_percent=gap_percent)
+    if solve.search.phase == Phase.BALANCING and not solve.is_early_plan:
+        if solve.task.is_repeat and last.min_gap_percent is not None:
+            gap_percent = min(gap_percent, last.min_gap_percent)
+        repeat = replace(repeat, min_gap_percent=gap_percent, has_progressed=_has_progressed(solve, last))
     # Containment has removed an excess on purpose.
     if solve.task.containment is not None:
         return repeat
@@ -89,3 +93,8 @@ def record_progress(repeat: Repeat, superseded: Solve) -> Repeat:
         return repeat
     saved = save_search(search, superseded.task.first_interval)
     return replace(repeat, search=saved, gap_percent=search.gap_percent)
+
+
+def _has_progressed(solve: Solve, last: Repeat) -> bool:
+    min_gap_percent = last.min_gap_percent if solve.task.is_repeat else None
+    return min_gap_percent is not None and 8 * solve.search.gap_percent < PROGRESS_EIGHTHS * min_gap_percent

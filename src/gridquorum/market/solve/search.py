@@ -12,7 +12,8 @@
 3. The search resumes if a site returns or is discarded, or if closing fails: by test 4 or 5, at the maximum
    price, or after too many steps. A failure tightens test 3, so no cycle can repeat.
 4. Both become BALANCING at the caller's deadline, or after MAX_STEP_COUNT steps. That shrinks the steps until
-   the vectors balance, unless a price is still climbing. Only a round with a smaller duality gap still moves the prices.
+   the vectors balance, unless a price is still climbing. Only a round with a smaller duality gap still
+   moves the prices.
 5. A round is a *step* if sites with 7/8 of the step weight have answered since the last step, or if the
    deadline has passed. Only steps count towards a limit or shrink the step scale, so delaying bids gains a
    leader nothing.

@@ -290,7 +290,7 @@ def _list_standing_sites(solve: Solve, model: ResponseModel) -> Int64Array:
     bids, round_input = solve.bids, solve.search.get_evaluation().input
     is_standing = np.ones(solve.site_count, np.bool_)
     is_standing[bids.sites] = False
-    is_late = (0 < bids.answered_rounds) & (bids.answered_rounds < solve.round) & ~round_input.is_held
+    is_late = (bids.answered_rounds > 0) & (bids.answered_rounds < solve.round) & ~round_input.is_held
     if LATE_SITE_DIVISOR * (is_standing | is_late).sum() <= solve.site_count:
         is_standing |= is_late
     return np.flatnonzero(is_standing)

@@ -11,7 +11,9 @@ def migrate_state_fields(old: layout_4.State) -> Fields:
     return {
         "schedule": old.schedule and copy_record(old.schedule, Schedule),
         # The accuracy of its search is unknown.
-        "repeat": copy_record(old.repeat, Repeat, gap_percent=MAX_GAP_PERCENT, is_overdue=False),
+        "repeat": copy_record(
+            old.repeat, Repeat, gap_percent=MAX_GAP_PERCENT, min_gap_percent=None, has_progressed=False
+        ),
         "site_latencies_ms": {},
         "missing_sites": {
             site: copy_record(item, MissingSite, prices=None, first_interval=0)
