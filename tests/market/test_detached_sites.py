@@ -5,6 +5,7 @@ import pytest
 
 from gridquorum import market
 from gridquorum.market.exchange import certificate
+from gridquorum.market.solve import attendance
 from gridquorum.market.solve.site_tracker import (
     MAX_WINDOW_MS,
     MIN_GRACE_ROUND_COUNT,
@@ -23,8 +24,8 @@ SLOW_SITE = 3
 class DelayedDistrict(District):
     """A round that awaits only delayed sites lasts until their bids arrive, or for the longest window."""
 
-    def __init__(self, seed=0):
-        super().__init__(SITE_COUNT)
+    def __init__(self, seed=0, **parameter_values):
+        super().__init__(SITE_COUNT, **parameter_values)
         self.random = np.random.default_rng(seed)
         self.delays_ms, self.queue = {}, []
         # Of the published plans: the time since the trigger, and the plan.
@@ -219,3 +220,25 @@ def test_late_site_has_one_push_of_closing_under_way(monkeypatch):
         district.close_round()
     assert len(vectors_w) > 2 and district.plans[0][1].is_certified
     assert np.ptp(vectors_w[:lag], 0).max() <= 3
+
+
+def test_site_that_begins_to_set_the_pace_in_an_active_round_is_modelled_by_its_own_bid(monkeypatch):
+    district = DelayedDistrict(active_set_min_site_count=0)
+    district.slow_down(1500)
+    site_counts = []
+
+    def find_unsettled_sites(solve):
+        site_counts.append(len(solve.bids.sites))
+        has_answered = solve.tracker.heard_rounds >= solve.request_round
+        return solve.tracker.is_detached & has_answered & (site_counts[-1] < SITE_COUNT)
+
+    monkeypatch.setattr(attendance, "find_unsettled_sites", find_unsettled_sites)
+    district.change_demand([SLOW_SITE], 30_000)
+    district.open_solve()
+    while district.state.solve.tracker.paced_stage is None:
+        district.close_round()
+    solve = district.state.solve
+    assert site_counts[-1] < SITE_COUNT == len(solve.bids.sites)
+    assert (solve.slow.model.signed.power_w == solve.bids.answers.power_w[SLOW_SITE]).all()
+    district.run_until_idle()
+    assert district.plans[-1][1].is_certified

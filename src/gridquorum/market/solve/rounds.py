@@ -79,10 +79,10 @@ def _advance_search(solve: Solve, parameters: MarketParameters, has_new_site: bo
     exchange = search.exchange
     has_shrunk = search.phase == Phase.BALANCING and exchange.step_scale < exchange.full_step_scale
     if paced := await_lagging_sites(solve, parameters):
-        solve = replace(paced, search=reopen_search(search, include_all_sites(search).answers))
+        solve = paced.replace_search(reopen_search(search, include_all_sites(search).answers))
     elif has_new_site and has_shrunk and search.verdict is None:
         # Those steps could not follow its vector.
-        solve = replace(solve, search=reopen_search(search))
+        solve = solve.replace_search(reopen_search(search))
     elif search.verdict is not None and solve.may_end:
         solve = _apply_verdict(solve, parameters.balance_tolerance_w)
     if solve.has_ended:
