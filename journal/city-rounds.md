@@ -24,7 +24,7 @@ Single rounds of one drift solve in the city, in ms from the first validator's o
 ## Changes
 | Change | Cause | Own gain |
 | --- | --- | --- |
-| First standbys send the requests and rows of a relay that has not voted at the finalization | The tail | A mean round of 326 ms instead of 479, in one run each of 2,000 sites on a busy machine. One of its four validators slept for a mean of 150 ms in each execution. The re-solves took 52 rounds instead of 41, which was not traced. |
+| First standbys send the requests and rows of a relay that has not voted at the finalization | The tail | See [below](#a-slow-relay) |
 | No predicted block above 5,000 sites | The announced time missed, and the traces show slow relays with two executions in a round | Up to 400 ms of such a relay's round; not timed alone |
 | A certified proposal is executed without signature checks, and later rounds' bids are not reported as omitted | A validator that nobody waits for must catch up by itself. One spent 7% of its loop on the signatures of such reports. | 3 s of CPU time in a full round without lanes, calculated |
 | Prechecks start as batches arrive, and an execution waits for those that run | One job for each iteration of the loop had left two thirds of the checks to the execution | After the proposal, a full round takes 450 ms instead of 650 without lanes |
@@ -52,6 +52,17 @@ The state roots of a synthetic solve of 40,000 sites are the same before and aft
 | Confirming | 366 (320 to 437) | 362 (330 to 424) |
 
 An active round's CPU time rose there from 325 to 416 ms, since executions repeated running prechecks. They now wait for them, which that comparison lacks.
+
+## A slow relay
+`benchmarks.resolve --sites 2000 --validators 4 --solves 3` ran with two workers each, on seven or eight cores of an overloaded machine. One validator slept in each round's execution, for an exponentially distributed time with a mean of 150 ms. Each cell is one run, with and without the standbys' requests.
+
+| | Seed 79, without | With | Seed 80, without | With |
+| --- | --- | --- | --- | --- |
+| Seconds per round of the re-solves | 0.54 | 0.34 | 0.52 | 0.45 |
+| Their rounds | 41 | 52 | 28 | 31 |
+| Rounds of all solves that lacked a bid | Not counted | Not counted | 23 of 101 | 2 of 103 |
+
+The re-solves took more rounds in both pairs, which was not traced. The slow validator stayed within four blocks of the others. One schedule of each run with seed 79 passed the check, and none was checked with seed 80. **The gain in a city is an estimate from its traces**, until a run there shows it.
 
 ## Wrong guesses, and what was not built
 - **The leader does not execute before its followers.** The wait that looked like it was the last relay's.
