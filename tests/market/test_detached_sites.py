@@ -7,6 +7,7 @@ from gridquorum import market
 from gridquorum.market.exchange import certificate
 from gridquorum.market.solve import attendance
 from gridquorum.market.solve.site_tracker import (
+    MAX_STALE_ROUND_COUNT,
     MAX_WINDOW_MS,
     MIN_GRACE_ROUND_COUNT,
     RETURN_TIMEOUT_MS,
@@ -116,6 +117,21 @@ def test_bid_that_still_passes_the_certificate_is_not_renewed():
     district.run_until_idle()
     ((_, plan),) = district.plans
     assert plan.is_certified and plan.rounds[SLOW_SITE] == 1
+
+
+@pytest.mark.parametrize(("change_w", "has_grace"), [(0, False), (100_000, True)])
+def test_site_that_stops_after_a_bid_has_a_grace_period_only_if_that_is_outdated(change_w, has_grace):
+    """Two other sites trade, so the search takes its rounds at nearly the same prices."""
+    district = DelayedDistrict()
+    district.demand_w[[1, 2]] += np.array([300_000, -300_000])[:, None, None]
+    district.change_demand(slice(None), change_w)
+    district.close_round()
+    while not district.plans:
+        district.close_round([SLOW_SITE])
+    ((end_ms, plan),) = district.plans
+    assert district.outcome.solve_end.round_count > MAX_STALE_ROUND_COUNT + 2
+    assert (end_ms >= district.genesis.parameters.grace_ms) == has_grace
+    assert plan.is_certified != has_grace
 
 
 def test_repeated_requests_get_the_same_vector_at_any_prices():

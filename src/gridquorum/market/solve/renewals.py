@@ -16,6 +16,7 @@ any other. The site is awaited only while that bid is *outdated* (see `certifica
 5. A solve begins with the detached sites of the last one, until they answer quickly or have timed out.
 6. Rule 1 also applies in closing to any late site, until it has answered its last push. Each of the pushes
    that are under way would otherwise undo the one before it, since all start from the same bid.
+7. The bid of a site that has stopped answering stands too, and blocks during a grace period if it is outdated.
 
 journal/waiting-for-sites.md has the evidence for the constants.
 """
@@ -87,12 +88,15 @@ def renew_requests(solve: Solve, opened: Search) -> Solve:
     opened = _repeat_requests(solve.search, opened, is_detached)
     # A search's first request has old prices, so the next one does not wait for its answer.
     is_idle = ~tracker.is_renewing | (tracker.renewal_rounds <= solve.search.first_round)
-    if (is_due := _create_mask(solve, evaluation.blocking_sites) & is_idle).any():
+    is_blocking = _create_mask(solve, evaluation.blocking_sites)
+    if (is_due := is_blocking & is_detached & is_idle).any():
         opened = _renew_rows(opened, is_due, evaluation.input.is_held)
         ranks = {site: rank for site, rank in evaluation.outdated_ranks.items() if is_due[site]}
         solve = replace(solve, renewed_ranks=solve.renewed_ranks | ranks)
         tracker = tracker.start_renewals(is_due)
-    tracker = replace(tracker, blocking_sites=evaluation.blocking_sites)
+    # A grace period needs rounds, in which a site changes its relay and a censor is removed.
+    if is_detached[is_blocking].all():
+        tracker = replace(tracker, blocking_sites=evaluation.blocking_sites)
     return replace(solve.replace_search(opened), tracker=tracker)
 
 

@@ -98,7 +98,9 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
     bids, is_at_offer, is_forced = solve.bids, solve.is_at_offer, _is_forced(solve, parameters)
     is_balancing, tracker = solve.search.phase == Phase.BALANCING, solve.tracker
     is_held = find_held_sites(solve) & ~is_at_offer
-    is_detached = is_held & tracker.is_detached
+    has_stopped = is_held & solve.has_stopped
+    is_detached = (is_held & tracker.is_detached) | has_stopped
+    is_renewable = (is_detached & find_renewable_sites(solve, parameters)) | has_stopped
     round_input = RoundInput(
         round=solve.round,
         answered_rounds=np.where(is_at_offer, solve.round, bids.answered_rounds),
@@ -109,12 +111,12 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
         is_contained=bids.is_contained,
         is_at_offer=is_at_offer,
         is_awaited=solve.is_awaited,
-        may_close=not (is_forced or solve.is_waiting),
+        may_close=not (is_forced or solve.lacks_bids),
         is_past_deadline=is_balancing or (solve.is_past_search_deadline and not is_forced),
         history=bids.history,
         denier_prices=solve.denier_prices,
         detached_sites=tuple(np.flatnonzero(is_detached).tolist()),
-        renewable_sites=tuple(np.flatnonzero(is_detached & find_renewable_sites(solve, parameters)).tolist()),
+        renewable_sites=tuple(np.flatnonzero(is_renewable).tolist()),
     )
     return describe_slow_sites(solve, round_input)
 

@@ -7,14 +7,15 @@
 
 | State    | Meaning                                      | Rounds                  | The solve      |
 | -------- | -------------------------------------------- | ----------------------- | -------------- |
-| EXPECTED | Silent, but perhaps censored or reconnecting | Await it                | Cannot end     |
+| EXPECTED | Silent, but perhaps censored or reconnecting | Await it                | Waits for a bid|
 | ACTIVE   | Has a recent bid                             | Await it while punctual | Counts its bid |
 | LAGGING  | Answers many rounds late                     | Await it by rule 5      | Counts its bid |
 | HELD     | Silent beyond its grace period               | Do not await it         | Ends without it|
 | EXCLUDED | Has broken the rules                         | Reject its bids         | Ends without it|
 
 1. A site is *silent* if it has no bid for its current terms, or has missed over MAX_STALE_ROUND_COUNT rounds.
-   It is then EXPECTED during a *grace period*, and HELD after it. Any bid makes it ACTIVE.
+   It is then EXPECTED during a *grace period*, and HELD after it. Any bid makes it ACTIVE. The solve cannot
+   end without an EXPECTED site, unless that has a bid which passes the certificate.
 2. A grace period begins with the solve, with each revision of its terms, and with each new leader. It is
    long enough to change a relay and to remove a censor, so a leader cannot choose who is held. Only a new
    leader makes a HELD site EXPECTED again, if that site has bid in this solve or the last.

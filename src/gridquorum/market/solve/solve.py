@@ -309,14 +309,24 @@ class Solve(Struct, frozen=True, dict=True):
         budget = self.task.budget.defer()
         return budget.get_stage(self.time_ms + delay_ms, self.tracker.round_ms) == Stage.SEARCH
 
+    @property
+    def has_stopped(self) -> Mask:
+        """By site: whether it is EXPECTED after a bid, which stands meanwhile like a detached site's."""
+        return np.asarray(self.tracker.find_sites(SiteState.EXPECTED) & (self.bids.accepted_rounds > 0))
+
     @cached_property
     def is_waiting(self) -> bool:
         """Whether the search lacks a site that may be censored, reconnecting or lagging."""
+        return self.lacks_bids or bool(self.has_stopped.any())
+
+    @cached_property
+    def lacks_bids(self) -> bool:
+        """Whether it lacks one for which no proof can make up."""
         tracker = self.tracker
         is_awaited = tracker.is_paced(self.stage) or self.is_in_grace
         return bool(
             not self.bids.accepted_rounds.any()
-            or tracker.find_sites(SiteState.EXPECTED).any()
+            or (tracker.find_sites(SiteState.EXPECTED) & ~self.has_stopped).any()
             or tracker.lacks_first_bid()
             or (is_awaited and tracker.has_lag(MAX_STALE_ROUND_COUNT))
         )
@@ -339,7 +349,7 @@ class Solve(Struct, frozen=True, dict=True):
         # Balancing around the slow sites proves nothing, and does not ask them.
         is_renewing &= self.slow.resumed is None
         return not (
-            self.is_waiting
+            (self.is_waiting if self.search.proof is None else self.lacks_bids)
             or self.may_be_censored
             or ((may_return | is_renewing) & ~(bids.is_contained | self.is_shared_limit)).any()
         )
