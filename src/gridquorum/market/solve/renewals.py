@@ -146,7 +146,9 @@ def _create_mask(solve: Solve, sites: tuple[int, ...]) -> Mask:
 def _limit_pushes(solve: Solve, opened: Search) -> tuple[Solve, Search]:
     """Apply rule 6."""
     tracker, round_input = solve.tracker, solve.search.get_evaluation().input
-    if not (is_late := round_input.is_late & ~round_input.is_held).any():
+    # A site whose bids are only lost has none under way.
+    is_late = round_input.is_late & ~round_input.is_held & (tracker.heard_rounds < tracker.arrival_rounds)
+    if not is_late.any():
         return solve, opened
     is_repeated = is_late & (tracker.heard_rounds < tracker.renewal_rounds) & solve.exchange.is_anchored
     renewal_rounds = np.where(is_late & ~is_repeated, tracker.round, tracker.renewal_rounds)
