@@ -126,8 +126,8 @@ def list_latencies(
         tracker.is_detached | (tracker.paced_stage == Stage.SEARCH)
     )
     by_site = {site: int(latencies_ms[site]) for site in np.flatnonzero(is_small).tolist()}
-    # A site that asks for a solve and then misses its grace period is running, but slow.
-    is_unheard = tracker.find_sites(SiteState.HELD) & tracker.was_present & (tracker.heard_rounds == 0)
+    # A site that asks for a solve and is not heard in it is running, and may be slow.
+    is_unheard = tracker.find_sites(SiteState.HELD) & (tracker.heard_rounds == 0)
     # The solve that a wide one asks for is urgent, and awaits it if it is a denier.
     is_narrow = (solve.bids.max_width_w > 0) & ~find_wide_sites(solve.bids.bounds_w.sum(2)).any(1)
     for site in np.flatnonzero(is_unheard & is_narrow).tolist():
