@@ -137,7 +137,8 @@ def _describe_inputs(driver, is_held=None):
     inputs, plan = driver.describe_inputs(), driver.state.schedule.plan
     if is_held is None:
         last_round = driver.solve_end.round_count if driver.solve_end else 0
-        is_held = (plan.rounds == 0) | (driver.stop_rounds < last_round - MAX_STALE_ROUND_COUNT)
+        is_stale = driver.stop_rounds < last_round - MAX_STALE_ROUND_COUNT
+        is_held = (plan.rounds == 0) | (is_stale & ~driver.is_proved)
     for site in np.flatnonzero(is_held):
         inputs.held_kw[driver.scenario.sites[site].id] = plan.power_w[site] / 1000
     return fix_commitments(driver.scenario, inputs, driver.list_commitments())

@@ -106,6 +106,8 @@ class Driver:
         self.problems, self.previous_w, self.solve_end = [], None, None
         # By site: the first round of the latest solve that it has not answered, if it has stopped.
         self.stop_rounds = np.full(len(self.keys), np.inf)
+        # By site: whether the latest plan's proof covers its bid, so that it must be optimal however old.
+        self.is_proved = np.zeros(len(self.keys), bool)
         # By index of a silent site: its last row, extended by its fallback, in the latest solve.
         self.silent_rows_w = {}
         self._owners = FeederOwners(scenario, District(self.genesis, district.keys))
@@ -135,8 +137,13 @@ class Driver:
         self.state = start_solve(
             parent, block, SolveTask(trigger, block.time_ms // INTERVAL_MS + 1, self.shift_w)
         )
-        with mock.patch.object(publication, "cap_prices", wraps=publication.cap_prices) as cap_prices:
+        with (
+            mock.patch.object(publication, "cap_prices", wraps=publication.cap_prices) as cap_prices,
+            mock.patch.object(publication, "check_plan", wraps=publication.check_plan) as check_plan,
+        ):
             result = Result(KINDS[step], *self._run_rounds())
+        proof = check_plan.call_args.args[-1].search.proof if result.is_published else None
+        self.is_proved = np.zeros(len(self.keys), bool) if proof is None else proof.is_tested
         # The last plan, with the prices that its search has found.
         self.uncapped_plan = cap_prices.call_args.args[-1] if result.is_published else None
         if not result.is_published:

@@ -16,7 +16,7 @@ any other. The site is awaited only while that bid is *outdated* (see `certifica
 5. A solve begins with the detached sites of the last one, until they answer quickly or have timed out.
 6. Rule 1 also applies in closing to any late site, until it has answered its last push. Each of the pushes
    that are under way would otherwise undo the one before it, since all start from the same bid.
-7. The bid of a site that has stopped answering stands too, and blocks during a grace period if it is outdated.
+7. The bid of a site that has stopped answering stands too. If it is outdated, it blocks for a grace period.
 
 journal/waiting-for-sites.md has the evidence for the constants.
 """
