@@ -84,6 +84,7 @@ class ExtremeDistrict(District):
                 self.create_bid(site, sign**round_count * vectors_w[site] if site in vectors_w else None)
                 for site in self.sites
                 if site not in silent_sites
+                and (site in vectors_w or site in market.get_asked_sites(self.state))
             ]
             self.commit_checked(bids, 200 if round_count < MAX_ROUND_COUNT else 10_000)
         self.commit_checked([])
