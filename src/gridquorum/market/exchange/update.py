@@ -14,7 +14,7 @@ and validators compute, with sums over sites:
     s  = (sum(x) - target) / sum(d)
     a  = 3 d |g + price + s| + |x - previous x| + 8
     b  = d |g - previous g| + d |s| + 8
-    w  = clip(w 4^((a - b) / (a + b)), minimum, 11.3), and half of that where x did not move
+    w  = clip(w 4^((a - b) / (a + b)), minimum, maximum), and half of that where x did not move
     d' = width * w * step_scale / max(1, |price|), rounded to a power of two
     D' = d', or a probe where x did not move, and at least a minimum (see weights.py)
     price' = -sum(d' g) / sum(d')
@@ -106,11 +106,11 @@ STANDING_STEP_DIVISOR: Final = 8
 AVERAGE_ROUND_COUNT: Final = 8
 PRICE_DAMPING_DIVISOR: Final = 8
 MAX_DEVIATION_DIVISOR: Final = 8
-# The sites' secants extend a change of the prices in so many iterations, and closing's pushes in so many.
-# They add at most this fraction of a price's magnitude plus PRICE_FLOOR.
-SEARCH_ITERATION_COUNT: Final = 8
-CLOSING_ITERATION_COUNT: Final = 4
-MAX_EXTENSION_DIVISOR: Final = 8
+# The sites' secants extend a change of the prices, or closing's pushes, in this many iterations. They add at
+# most these fractions of a price's magnitude plus PRICE_FLOOR. Harder pushes would make closing oscillate.
+EXTENSION_ITERATION_COUNT: Final = 8
+SEARCH_EXTENSION_DIVISOR: Final = 8
+CLOSING_EXTENSION_DIVISOR: Final = 64
 
 
 class Pace(Enum):
@@ -319,7 +319,12 @@ def observe_round(
 
 
 def adapt_exchange(
-    exchange: Exchange, observation: Observation, previous: Answers, has_previous: Mask, is_adapted: Mask
+    exchange: Exchange,
+    observation: Observation,
+    previous: Answers,
+    has_previous: Mask,
+    is_adapted: Mask,
+    max_weight: int = weight_rules.MAX_WEIGHT,
 ) -> Exchange:
     """`previous` has the accepted answers before the observed ones, of the sites in `has_previous`."""
     weights = weight_rules.adapt_weights(
@@ -334,6 +339,7 @@ def adapt_exchange(
         has_previous,
         exchange.is_anchored,
         exchange.zones,
+        max_weight,
     )
     return replace(exchange, weights=weights)
 
@@ -386,9 +392,9 @@ def update_exchange(
         resistances = compute_resistances(recent, *bids, free_step_w)
         pushes = correction if is_anchored else next_prices + correction
         extension = _extend_pushes(resistances, congestion, pushes, free_step_w * ~is_exhausted, is_anchored)
-        extension = _limit_extension(extension, next_prices)
+        extension = _limit_extension(extension, next_prices, is_anchored)
     if is_anchored:  # Some sites cannot move, and the price no longer makes up for them.
-        correction = correction * 6 // 5 + extension
+        correction = correction * 6 // 5 if recent is None else correction + extension
     max_probe_w = free_step_w >> np.where(
         congestion.find_feeder_pools(), FEEDER_PROBE_SHIFT, exchange.probe_shift
     )
@@ -434,14 +440,15 @@ def _extend_pushes(
     Each iteration adds at most the first change once more, which limits the result where nobody responds.
     """
     extension = np.zeros_like(pushes)
-    for _ in range(CLOSING_ITERATION_COUNT if is_anchored else SEARCH_ITERATION_COUNT):
+    for _ in range(EXTENSION_ITERATION_COUNT):
         missing_w = resistances.sum_missing_responses(pushes + extension, not is_anchored)
         extension = divide_by_steps(congestion.sum_pool(missing_w), step_w, pushes)
     return extension
 
 
-def _limit_extension(extension: Int64Array, prices: Int64Array) -> Int64Array:
-    limits = (np.abs(prices) + weight_rules.PRICE_FLOOR) // MAX_EXTENSION_DIVISOR
+def _limit_extension(extension: Int64Array, prices: Int64Array, is_anchored: bool) -> Int64Array:
+    divisor = CLOSING_EXTENSION_DIVISOR if is_anchored else SEARCH_EXTENSION_DIVISOR
+    limits = (np.abs(prices) + weight_rules.PRICE_FLOOR) // divisor
     limited: Int64Array = np.maximum(np.minimum(extension, limits), -limits)
     return limited
 

@@ -51,6 +51,8 @@ OCTAVE: Final = 1 << _OCTAVE_BITS
 STEP_SCALE_BITS: Final = 16
 MIN_WEIGHT: Final = -6 * OCTAVE
 MAX_WEIGHT: Final = 7 * OCTAVE // 2
+# With `secants.py`, the steps of stores slow a price less. So sites may slide towards their optima faster.
+MAX_WEIGHT_WITH_SECANTS: Final = MAX_WEIGHT + OCTAVE
 # What the last solve learned holds only in part, so a warm start limits the weights to this range.
 WARM_WEIGHT_RANGE: Final = (-5 * OCTAVE, 3 * OCTAVE)
 # The minimum weight of an interval in which an imbalance above MIN_PERSISTENT_IMBALANCE_W persists.
@@ -329,6 +331,7 @@ def adapt_weights(
     has_previous: Mask,
     is_anchored: bool,
     zones: Zones,
+    max_weight: int,
 ) -> Weights:
     """Raise a weight where the power moves and the marginal cost does not; lower it in the reverse case.
 
@@ -344,6 +347,7 @@ def adapt_weights(
         zones.site_zones,
         *masks,
         is_anchored,
+        max_weight,
         *by_zone,
         *vectors,
         step_bits,
@@ -394,6 +398,7 @@ def _adapt_weights(
     is_adapted: RowMask,
     has_previous: RowMask,
     is_anchored: int,
+    max_weight: int,
     min_weights: _ZoneLogarithms,
     balancing_prices: ZoneValues,
     price_changes: ZoneValues,
@@ -424,7 +429,7 @@ def _adapt_weights(
                 is_still = power_change_w <= MAX_RIGID_CHANGE_W
                 change = _compute_share(movement, movement + resistance) - _MAX_WEIGHT_CHANGE
                 change -= rigid_change * (is_still & is_compared)
-                weight = min(max(weights[index] + change, min_weights[zone_index]), MAX_WEIGHT)
+                weight = min(max(weights[index] + change, min_weights[zone_index]), max_weight)
                 adapted[index] = weight if adapts else weights[index]
                 is_rigid[index] = is_still & adapts
             # Few probes move a site, and a branch would keep the loop above from being vectorized.
@@ -440,7 +445,7 @@ def _adapt_weights(
                     resistance = _scale_by_step(abs(gradient[index] - previous_gradient[index]), probe_bits)
                     slope_bits = probe_bits - _count_doublings(movement, resistance)
                     weight = weights[index] + OCTAVE * (slope_bits - np.int64(step_bits[index]))
-                    adapted[index] = max(adapted[index], min(weight, MAX_WEIGHT))
+                    adapted[index] = max(adapted[index], min(weight, max_weight))
 
 
 def _count_doublings(movement: int, resistance: int) -> int:

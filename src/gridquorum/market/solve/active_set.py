@@ -8,7 +8,8 @@
    others' signed marginal values contradict, whoever is in it. Once only the standing answers fail it, or
    the prices have settled, the set also has every site that counts in its test 1.
 3. A full round follows after MAX_ACTIVE_ROUND_COUNT active rounds, and whenever `search.py` demands it.
-   While the bids fail test 1 or 2, one follows once the active rounds have taken as long as it does.
+   While the bids fail test 1 or 2, one follows once the active rounds have taken as long as it does, unless
+   the prices have settled and the standing answers pass.
 4. In a long search, a set with less than half of the steps has failed to move the prices, so all are asked.
 
 journal/active-set-per-round.md has the evidence for the constants.
@@ -35,6 +36,10 @@ SELECTION_DIVISORS: Final = (100, 20)
 COLD_SELECTION_FACTOR: Final = 2
 # The regrets select this multiple of that number. After the search, the step shares select those too.
 REGRET_SELECTION_FACTOR: Final = 3
+# A large district's prices need this fraction of its sites to respond, so a search selects at least that many
+# by their step shares. The regrets then select fewer, down to this multiple of the first number.
+FLEXIBLE_SITE_DIVISOR: Final = 16
+MIN_REGRET_FACTOR: Final = 2
 # The set has all members of congested feeders, up to this fraction of the district. If there are more, as
 # behind a congested transformer, the step shares and the regrets select that many more sites instead.
 CONGESTED_SITE_DIVISOR: Final = 4
@@ -120,8 +125,14 @@ def _select_sites(
         else:
             count += site_count // (CONGESTED_SITE_DIVISOR * (1 + REGRET_SELECTION_FACTOR))
     shares = compute_step_shares(columns, search.exchange, observation)
-    ranks = shares if regrets is None or search.phase != Phase.SEARCHING else regrets.ranks
-    for scores, score_count in ((shares, count), (ranks, REGRET_SELECTION_FACTOR * count)):
+    selections = [(shares, (1 + REGRET_SELECTION_FACTOR) * count)]
+    # After a failed closing the search must reach a smaller imbalance, which each round's new sites prevent.
+    is_refining = search.max_imbalance_w is not None and evaluation.are_bids_optimal
+    if regrets is not None and search.phase == Phase.SEARCHING and not is_refining:
+        share_count = max(count, site_count // FLEXIBLE_SITE_DIVISOR)
+        regret_count = max((1 + REGRET_SELECTION_FACTOR) * count - share_count, MIN_REGRET_FACTOR * count)
+        selections = [(shares, share_count), (regrets.ranks, regret_count)]
+    for scores, score_count in selections:
         (candidates,) = (~is_selected).nonzero()
         is_selected[candidates[find_highest(scores[candidates], score_count)]] = True
     return (is_selected & ~round_input.is_contained).nonzero()[0]

@@ -51,10 +51,14 @@ def check_search(search: Search, observation: Observation) -> Search:
     has_converged = has_converged and certificate.are_bids_optimal(tolerances, regrets)
     has_converged = has_converged and _is_nearly_balanced(search, tolerances, observation, is_tested)
     may_close = has_converged and round_input.may_close
-    regrets, site_regrets = _add_standing_regrets(search, tolerances, regrets, site_regrets)
-    evaluation = replace(evaluation, site_regrets=site_regrets)
-    if not certificate.are_bids_optimal(tolerances, regrets):
-        needs_full_round = evaluation.needs_full_round or search.active_bid_count >= search.site_count
+    standing_regrets, site_regrets = _sum_standing_regrets(search, tolerances, site_regrets)
+    regrets = regrets.add(standing_regrets)
+    are_bids_optimal = certificate.are_bids_optimal(tolerances, regrets)
+    evaluation = replace(evaluation, site_regrets=site_regrets, are_bids_optimal=are_bids_optimal)
+    if not are_bids_optimal:
+        is_due = search.active_bid_count >= search.site_count
+        is_due = is_due and not (has_settled and certificate.are_bids_optimal(tolerances, standing_regrets))
+        needs_full_round = evaluation.needs_full_round or is_due
         needs_renewal = may_close or (has_settled and standing is not None)
         evaluation = replace(evaluation, needs_full_round=needs_full_round, needs_renewal=needs_renewal)
         return replace(search, evaluation=evaluation)
@@ -115,13 +119,15 @@ def _is_nearly_balanced(
     )
 
 
-def _add_standing_regrets(
-    search: Search, tolerances: Tolerances, asked: Regrets, asked_by_site: SiteRegrets
+def _sum_standing_regrets(
+    search: Search, tolerances: Tolerances, asked_by_site: SiteRegrets
 ) -> tuple[Regrets, SiteRegrets]:
+    """Return the sums over the standing sites, and the regrets of all sites."""
+    total = Regrets(np.zeros_like(tolerances.prices), 0)
     if (standing := search.standing) is None:
-        return asked, asked_by_site
+        return total, asked_by_site
     is_held, site_zones = search.get_evaluation().input.is_held, standing.columns.zones.site_zones
-    total, by_site = asked, SiteRegrets(*np.empty((2, search.site_count), np.int64))
+    by_site = SiteRegrets(*np.empty((2, search.site_count), np.int64))
     for (sites, answers), is_standing in standing.list_layers():
         rows = site_zones.take(sites, 0), answers, search.limits_w.take(sites, 0)
         regrets, by_row = certificate.sum_regrets(tolerances, *rows, is_standing & ~is_held[sites])

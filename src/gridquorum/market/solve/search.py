@@ -42,7 +42,7 @@ from gridquorum.market.exchange.update import (
     observe_round,
     update_exchange,
 )
-from gridquorum.market.exchange.weights import damp_weights
+from gridquorum.market.exchange.weights import MAX_WEIGHT, MAX_WEIGHT_WITH_SECANTS, damp_weights
 from gridquorum.market.exchange.zones import MIN_SLACK_W
 from gridquorum.market.solve.active_set import (
     choose_asked_sites,
@@ -218,8 +218,7 @@ def open_round(search: Search, is_full: bool = False, standing_sites: Int64Array
         pace = Pace.DAMPED if is_damped else Pace.RELAXED
         pace = Pace.PLAIN if search.exchange.is_anchored else pace
     is_late = round_input.is_late[asked.sites]
-    # The secants have been evaluated only in districts of this size; see journal/secants.md.
-    recent = RecentBids(round_input.history, asked.sites) if search.uses_active_sets else None
+    recent = RecentBids(round_input.history, asked.sites) if search.uses_secants else None
     exchange = update_exchange(asked.exchange, observation, evaluation.step_scale, pace, is_late, recent)
     asked = replace(asked, exchange=exchange, evaluation=None, verdict=None, failing_signs=None)
     return asked if evaluation.is_reset is None else reset_prices(asked, evaluation.is_reset)
@@ -247,7 +246,10 @@ def _adapt_weights(
     if search.is_cold and round_input.round == search.first_round:
         return search
     is_adapted = is_step | ~round_input.is_late[search.sites]
-    exchange = adapt_exchange(search.exchange, observation, previous, previous.has_bid, is_adapted)
+    max_weight = MAX_WEIGHT_WITH_SECANTS if search.uses_secants else MAX_WEIGHT
+    exchange = adapt_exchange(
+        search.exchange, observation, previous, previous.has_bid, is_adapted, max_weight
+    )
     if search.phase != Phase.SEARCHING:
         return replace(search, exchange=exchange)
     if search.is_idle:

@@ -90,7 +90,9 @@ class Evaluation(Struct, frozen=True):
     needs_full_round: bool
     # Of all sites; None unless the round has tested them.
     site_regrets: SiteRegrets | None = None
-    # Whether the standing bids fail test 1 or 2 at prices that have settled.
+    # Whether the bids of all sites pass tests 1 and 2.
+    are_bids_optimal: bool = False
+    # Whether they fail at prices that have settled.
     needs_renewal: bool = False
     # By detached site whose bid could change the result: as in `SiteRegrets`.
     outdated_ranks: dict[int, int] = field(default_factory=dict)
@@ -154,6 +156,11 @@ class Search(Struct, frozen=True, dict=True):
     @property
     def site_count(self) -> int:
         return len(self.limits_w)
+
+    @property
+    def uses_secants(self) -> bool:
+        """In smaller districts they have not been shown to be safe; see journal/secants.md."""
+        return self.uses_active_sets
 
     @property
     def rows(self) -> AskedRows:
