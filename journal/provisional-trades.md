@@ -27,7 +27,7 @@ These are reasoned. Two hours is a guess between a restart and a day; no run has
 ### What a silent site's marginal values are
 Carrying the last certified prices by zone would let a later plan be certified without the denier once the prices
 have returned. It needs a mapping between two solves' zones, and a dead supplier's prices rarely return. The list of
-deniers is published anyway, so rule 3 needs no further state.
+deniers is published anyway, so rule 3 needs no further state. A later change [keeps those prices by site](waiting-for-sites.md#silent-sites).
 
 A silent site used to count only if it had bid in the last solve. So the second solve of one restart was certified
 at any price. It now counts for the same 8 intervals.

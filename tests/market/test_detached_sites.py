@@ -184,10 +184,11 @@ def test_slow_site_that_only_asks_for_solves_is_awaited_once():
     assert counts[0] <= RETURN_TIMEOUT_MS // MAX_WINDOW_MS + 1 and counts[1:] == [0, 0]
 
 
+@pytest.mark.parametrize("min_site_count", [0, 200], ids=["active sets", "full rounds"])
 @pytest.mark.parametrize("seed", range(12))
-def test_leader_cannot_shape_the_prices_by_choosing_who_is_heard(seed):
+def test_leader_cannot_shape_the_prices_by_choosing_who_is_heard(seed, min_site_count):
     """It has made a site seem slow. It omits others too, and skips time, for as long as a censor can lead."""
-    district = DelayedDistrict(seed)
+    district = DelayedDistrict(seed, active_set_min_site_count=min_site_count)
     random = district.random
     district.slow_down(int(random.choice([600, 1500, 4000])))
     district.delays_ms.clear()
@@ -211,7 +212,7 @@ def test_leader_cannot_shape_the_prices_by_choosing_who_is_heard(seed):
 
 @pytest.mark.parametrize("seed", range(8))
 def test_site_gains_nothing_by_being_slow(seed):
-    punctual, district = DelayedDistrict(), DelayedDistrict(seed)
+    punctual, district = (DelayedDistrict(seed, active_set_min_site_count=200 * (seed < 4)) for _ in range(2))
     district.slow_down(int(district.random.uniform(400, 7000)))
     changes_w = district.random.uniform(-1, 1, (SITE_COUNT, 1, 1)) * 60_000 + (-1) ** seed * 10_000 * seed
     for item in (punctual, district):
