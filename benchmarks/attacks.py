@@ -152,17 +152,16 @@ def list_faults(result):
 
 def format_row(mode, results):
     def join_values(key, specification):
-        return " / ".join("-" if item[key] is None else format(item[key], specification) for item in results)
+        return " / ".join(format(item[key], specification) for item in results)
 
     rules = dict.fromkeys(f"`{rule}`" for item in results for rule in item["rules"])
     cells = (
         f"`{mode}`",
         ", ".join(rules) or "none",
-        join_values("detection_minutes", ".0f"),
         join_values("paying_gain", "+,"),
         join_values("attacker_gain", "+,"),
         f"{min(item['worst_honest_gain'] for item in results):+,}",
-        max(item["max_round_count"] for item in results),
+        join_values("failed_count", "d"),
     )
     return f"| {' | '.join(map(str, cells))} |"
 
@@ -204,8 +203,8 @@ def main():
             results[result["mode"], result["group"]] = result
     for modes, groups in tables:
         print(f"\nAttackers: {' / '.join(groups)}\n")
-        print("| Mode | Rule | Minutes to a flag | Gain if all pay | Gain | Worst other site | Rounds |")
-        print("| --- " * 7 + "|")
+        print("| Mode | Flags | Gain if all pay | Gain | Worst other site | Failed solves |")
+        print("| --- " * 6 + "|")
         for mode in modes:
             print(format_row(mode, [results[mode, group] for group in groups]))
     for key in ("solve_count", "failed_count", "retry_count", "rejecting_round_count"):
