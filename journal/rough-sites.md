@@ -61,3 +61,44 @@ So the machines mostly waited, for the sites that matter least:
 2. Nearly every other round awaits some site that will miss it, and so takes twice a healthy round.
 3. A site that was heard in the last solve and is silent now keeps a solve open for the grace period of 2 s.
 4. With some seeds, late agents request ten more solves after each trigger, or one silent site denies every certificate.
+
+## After small sites were detached
+
+Commit f841c1ed has [detached sites](waiting-for-sites.md), [the model of a slow supplier](slow-supplier.md) and [the shorter wait for a round's last sites](collection-tail.md). These are single runs with `--minutes 4.5` on the same machine, and every schedule passed the check.
+
+| District | To a schedule, s | Certified within 30 s | Time spent solving | Rounds among punctual sites | Late or lying site alone | Silent site alone |
+| --- | --- | --- | --- | --- | --- | --- |
+| Plain, seed 1 | 6.2, 7.6, 8.3 | 3 of 3 | 10% | 207 of 109 ms: 81% | 4 of 1,280 ms: 18% | |
+| Congested, seed 2 | 3.9, 7.1, 7.2 | 3 of 3 | 13% | 149 of 147 ms: 63% | 2 of 1,210 ms: 7% | 5 of 2,114 ms: 30%, in one repeat |
+
+The first roll of seed 2 took 3.1 s instead of 38.1 in the plain district, and 5.7 s instead of 19.1 in the congested one. In the plain one, a round's phases were:
+
+| Phase, mean ms | Half | 90% | Last | Computing and sending | No core | Waiting |
+| --- | --- | --- | --- | --- | --- | --- |
+| Sites: last bid signed | 16 | 24 | 29 | | | |
+| Own sites' bids relayed | 24 | 35 | 50 | 13 | 5 | 1 |
+| Proposal received and executed | 90 | 94 | 99 | 38 | 1 | 26 |
+| Vote sent | 94 | 98 | 104 | 2 | 0 | 0 |
+| Next round opened | 101 | 107 | 116 | 6 | 0 | 1 |
+
+The time is now in the number of rounds, which is 26 to 83 for a trigger. The search is asynchronous for a 4G site that is 1 to 5 rounds late, and converges slowly where such a site is marginal.
+These experiments ran in `benchmarks.slow_sites` just after sites were first detached, with 400 sites and 12 triggers of seeds 1 to 4:
+
+| Variant | To a schedule, p50 / slowest, s |
+| --- | --- |
+| The whole mix | 3.8 / 14.4 |
+| Without the 4G sites | 2.3 / 4.2 |
+| Without the liars | 2.5 / 4.4 |
+| The whole collection window for every site | 3.2 / 16.4 |
+| The whole window for sites with 1/512 of a market's bounds | 3.1 / 17.3 |
+| Detaching a site once it is 2 rounds late, seeds 2 to 4 | 6.7 / 17.2 |
+| From round 40 on, awaiting only the late sites, seeds 2 to 4 | 3.0 / 10.3 |
+
+**Wrong guess:** the long solves came from the `oscillate` attacker, which active rounds seldom ask, so that its third violation came only in round 108. Without it, those two solves still took 140 and 143 rounds instead of 207 and 162.
+A liar costs little by itself. But a large one's first jump makes the search hard, and late sites then make it long.
+
+## A liar that no retry can contain
+
+In the congested district of seed 1, the attacker `poison_warm_start` is a factory with a connection of 4 MW, behind a feeder of 3.6 MW whose limit counts on its standby plant. The first retry cuts it to its metered range of 2.6 MW,
+which still overloads the feeder by 0.6 MW. A bid within that range may not be refused, so the roll fails. Without the slow sites that took 117 rounds, of which three searches preceded the first retry.
+The failure is `unconverged` instead of `infeasible`, and names an oscillating site of 59 kW first, because the price limit is not raised while any site contradicts itself. Nothing was changed for this.
