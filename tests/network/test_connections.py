@@ -2,9 +2,7 @@ import asyncio
 import contextlib
 import socket
 import ssl
-import struct
 import time
-from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -16,7 +14,7 @@ from gridquorum.network import Dialer, HandshakeError, connect, handshake
 from gridquorum.network import connection as connection_module
 from gridquorum.network import listener as listener_module
 from gridquorum.network.dialer import DialedConnection
-from gridquorum.network.tcp import MAX_ROUND_TRIP_S, LossMonitor
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S
 from gridquorum.network.tls import get_client_context
 from gridquorum.protocol.errors import DecodeError, SafetyError
 from gridquorum.protocol.genesis import ValidatorCard
@@ -65,43 +63,6 @@ async def test_idle_connection_outlasts_two_lost_probes(keepalive_s):
     )
     assert idle_s == keepalive_s
     assert timeout_ms > 1000 * (idle_s + 2 * interval_s)
-
-
-@pytest.mark.parametrize(
-    ("resent_count", "duplicate_count", "round_trip_us", "is_lossy"),
-    [(20, 0, 20_000, True), (1, 0, 20_000, False), (20, 20, 20_000, False), (20, 0, 100, False)],
-)
-def test_only_a_distant_link_with_real_losses_is_lossy(
-    resent_count, duplicate_count, round_trip_us, is_lossy
-):
-    info = bytearray(232)
-    monitor = LossMonitor(SimpleNamespace(getsockopt=lambda *arguments: bytes(info[: arguments[2]])))
-    for offset, value in ((100, resent_count), (148, round_trip_us), (156, 1000), (216, duplicate_count)):
-        struct.pack_into("=I", info, offset, value)
-    assert monitor.is_lossy(0) == is_lossy
-    struct.pack_into("=I", info, 156, 5000)
-    assert not monitor.is_lossy(1)
-
-
-@run_in_loop
-async def test_each_write_on_a_lossy_link_has_a_second_segment(monkeypatch):
-    def count_segments():
-        tcp_socket = connection._transport.get_extra_info("socket")
-        return struct.unpack_from("=I", tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160), 156)[
-            0
-        ]
-
-    server, frames = RecordingHandler(), [b"vote", b"", b"next vote"]
-    connection = await connect_member((await start_server(server))[1])
-    for is_lossy in (False, True):
-        monkeypatch.setattr(LossMonitor, "is_lossy", lambda *_, result=is_lossy: result)
-        start_count = count_segments()
-        for frame in frames:
-            connection.send(frame)
-            await wait_until(lambda frame=frame: server.frames[-1:] == [frame])
-        # A busy machine can add a retransmission.
-        assert (count_segments() - start_count >= 2 * len(frames)) == is_lossy
-    assert server.frames == 2 * frames
 
 
 @run_in_loop

@@ -13,7 +13,7 @@ from hypothesis import strategies as st
 
 from gridquorum.network.compression import MAX_CONTENT_SIZE, Compressor
 from gridquorum.network.deltas import MAX_SEGMENT_COUNT, DeltaCompressor, DeltaDecompressor, Segment
-from gridquorum.network.framing import FILLER, FrameDecoder, FrameEncoder
+from gridquorum.network.framing import FILLER, MAX_FILLER_COUNT, FrameDecoder, FrameEncoder
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import DecodeError
@@ -121,7 +121,7 @@ def test_sender_cannot_grow_the_history_of_deltas_without_bound():
             "accepts_deltas",
         ),
         (struct.pack(">I", 1 | 1 << 31) + b"x", {}, "no chunk header"),
-        (2 * FILLER, {}, "no chunk header"),
+        ((MAX_FILLER_COUNT + 1) * FILLER, {}, "no chunk header"),
     ],
     ids=[
         "size",
@@ -131,7 +131,7 @@ def test_sender_cannot_grow_the_history_of_deltas_without_bound():
         "not accepted",
         "deltas",
         "truncated",
-        "two fillers",
+        "too many fillers",
     ],
 )
 def test_invalid_compressed_frame_is_refused(data, options, expected_message):

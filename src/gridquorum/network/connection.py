@@ -8,13 +8,15 @@ import asyncio
 import logging
 import ssl
 import time
+from functools import partial
 from typing import Final, Protocol, cast
 
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network.compression import StreamCompressor
 from gridquorum.network.framing import FILLER, FrameDecoder, FrameEncoder
 from gridquorum.network.interfaces import ConnectionLimits, Handler, Traffic
-from gridquorum.network.tcp import MAX_ROUND_TRIP_S, LossMonitor, configure_socket, count_unanswered_probes
+from gridquorum.network.loss_probes import LossProber
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S, configure_socket, count_unanswered_probes
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
 
@@ -75,7 +77,7 @@ class TlsConnection(asyncio.Protocol):
     """
 
     _transport: asyncio.Transport
-    _loss_monitor: LossMonitor
+    _loss_prober: LossProber
 
     def __init__(
         self, context: ssl.SSLContext, is_server: bool, handshake: Handler, server_name: str | None = None
@@ -158,7 +160,7 @@ class TlsConnection(asyncio.Protocol):
         if self._is_corked:
             self._corked_data += data
         else:
-            self._write(data)
+            self._write_frames(data)
 
     def cork(self) -> None:
         self._is_corked = True
@@ -166,7 +168,12 @@ class TlsConnection(asyncio.Protocol):
     def uncork(self) -> None:
         data, self._corked_data, self._is_corked = self._corked_data, b"", False
         if data and not self._is_closed:
-            self._write(data)
+            self._write_frames(data)
+
+    def _write_frames(self, data: bytes) -> None:
+        self._write(data)
+        if self.remote_key:
+            self._loss_prober.probe_write()
 
     def _write(self, data: bytes) -> None:
         if (transport := self._transport).is_closing():
@@ -182,10 +189,6 @@ class TlsConnection(asyncio.Protocol):
                 transport.writelines(
                     [self._encrypt(view[offset : offset + _SEND_CHUNK_SIZE]) for offset in offsets]
                 )
-            # Only a timeout repairs the loss of a last segment. A later one makes the receiver report it.
-            is_sent = not (transport.get_write_buffer_size() or transport.is_closing())
-            if is_sent and self.remote_key and self._loss_monitor.is_lossy(time.monotonic()):
-                transport.write(self._encrypt(FILLER))
         except ssl.SSLError as error:
             # The session's state depends on what the remote end has sent.
             self.close(f"the TLS session refuses to send: {error}")
@@ -201,7 +204,7 @@ class TlsConnection(asyncio.Protocol):
         # Above the high-water mark uvloop writes at once, not at the end of the loop's iteration.
         self._transport.set_write_buffer_limits(high=0)
         configure_socket(transport.get_extra_info("socket"), HANDSHAKE_LIMITS.keepalive_s, self.round_trip_s)
-        self._loss_monitor = LossMonitor(transport.get_extra_info("socket"))
+        self._loss_prober = LossProber(self._transport, partial(self._write, FILLER))
         self._timer = self._loop.call_later(self.handshake_timeout_s, self.close, HANDSHAKE_TIMEOUT_CAUSE)
         self.data_received(b"")
 

@@ -2,7 +2,7 @@
 
 A frame is its 4-byte size and its bytes. If the size has the top bit set, those bytes are flags for the start
 of a stream and for deltas, a chunk's size, that compressed chunk, and the rest of the frame as it is.
-One filler, which is that bit alone, may precede a frame.
+Up to MAX_FILLER_COUNT fillers, each of which is that bit alone, may precede a frame.
 """
 
 from struct import Struct
@@ -18,6 +18,7 @@ _START_FLAG: Final = 1
 _DELTA_FLAG: Final = 2
 _COMPRESSED_FLAG: Final = 1 << 31
 FILLER: Final = _SIZE.pack(_COMPRESSED_FLAG)
+MAX_FILLER_COUNT: Final = 8
 
 
 class FrameEncoder:
@@ -46,8 +47,10 @@ class FrameDecoder:
     ) -> bytes | None:
         """Remove the first frame from `buffer`, if it is complete. Raises DecodeError."""
         buffer = self.buffer
-        if buffer.startswith(FILLER):
+        filler_count = 0
+        while buffer.startswith(FILLER) and filler_count < MAX_FILLER_COUNT:
             del buffer[: len(FILLER)]
+            filler_count += 1
         if len(buffer) < _SIZE.size:
             return None
         is_compressed, size = divmod(_SIZE.unpack_from(buffer)[0], _COMPRESSED_FLAG)

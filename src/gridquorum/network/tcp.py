@@ -3,7 +3,6 @@
 import asyncio
 import math
 import socket
-import struct
 import sys
 from contextlib import suppress
 from itertools import cycle
@@ -22,46 +21,6 @@ ACKNOWLEDGEMENT_ROUND_TRIP_COUNT: Final = 4
 MIN_RETRANSMISSION_TIMEOUT_US: Final = 20_000
 # From linux/tcp.h. The socket module lacks it.
 _TCP_RTO_MIN_US: Final = 45
-# Of `struct tcp_info`: total_retrans, min_rtt, data_segs_out and dsack_dups.
-_TCP_INFO: Final = struct.Struct("=100xI44xI4xI56xI")
-LOSS_CHECK_INTERVAL_S: Final = 1.0
-# A link is lossy from this share of its recent segments on, which are about this many.
-MIN_LOSS_SHARE: Final = 0.004
-LOSS_WINDOW_SEGMENT_COUNT: Final = 1000
-# On a nearer link, a retransmission means an overloaded machine more often than a loss.
-MIN_LOSSY_ROUND_TRIP_US: Final = 2000
-
-
-class LossMonitor:
-    """Tells from the kernel's counters whether a connection has recently lost segments."""
-
-    def __init__(self, tcp_socket: socket.socket) -> None:
-        self._socket = tcp_socket
-        self._is_lossy = False
-        self._next_check_s = 0.0
-        self._total_lost_count = self._total_sent_count = 0
-        self._lost_count = self._sent_count = 0.0
-
-    def is_lossy(self, now_s: float) -> bool:
-        if now_s >= self._next_check_s and sys.platform == "linux":
-            self._next_check_s = now_s + LOSS_CHECK_INTERVAL_S
-            # An older kernel has fewer fields.
-            info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-            self._record_counters(*_TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0")))
-        return self._is_lossy
-
-    def _record_counters(
-        self, resent_count: int, round_trip_us: int, sent_count: int, duplicate_count: int
-    ) -> None:
-        """The receiver reports a needless retransmission as a duplicate."""
-        lost_count, new_count = resent_count - duplicate_count, max(sent_count - self._total_sent_count, 0)
-        decay = math.exp(-new_count / LOSS_WINDOW_SEGMENT_COUNT)
-        self._lost_count = decay * self._lost_count + lost_count - self._total_lost_count
-        self._sent_count = decay * self._sent_count + new_count
-        self._total_lost_count, self._total_sent_count = lost_count, sent_count
-        self._is_lossy = (
-            round_trip_us >= MIN_LOSSY_ROUND_TRIP_US and self._lost_count > MIN_LOSS_SHARE * self._sent_count
-        )
 
 
 async def open_transport(host: str, port: int) -> tuple[asyncio.Transport, float]:
