@@ -62,7 +62,6 @@ def test_mutated_peer_messages_raise_only_the_declared_errors(create_cluster):
         *(item[2] for item in transmissions),
         messages.BatchRequest(digests),
         messages.Omission(digests),
-        messages.ProposalRequest(cluster.hosts[1].node.simplex.view),
         messages.WitnessProof(cluster.hosts[1].node.store.read_proof(5)),
     ):
         samples[type(message)].append(message)

@@ -57,7 +57,7 @@ EXECUTION_WAIT_FACTOR: Final = 2
 
 class Pacemaker:
     def __init__(self, max_faulty: int) -> None:
-        self.round_trip_ms = 0.0
+        self.round_trip_ms = self.median_round_trip_ms = 0.0
         self.is_quorum_bare = False
         self.max_wait_ms = inf
         # When the latest stall of this process ended.
@@ -145,7 +145,7 @@ class Pacemaker:
 
         A bare quorum needs every link, so one retransmission timeout would delay the block.
         """
-        return max(self.round_trip_ms / 2, MIN_REPAIR_DELAY_MS) if self.is_quorum_bare else inf
+        return max(self.median_round_trip_ms / 2, MIN_REPAIR_DELAY_MS) if self.is_quorum_bare else inf
 
     def record_pending_work(self, work_ms: float) -> None:
         """What this validator has spent on the next block, which may cost ten times the previous one."""

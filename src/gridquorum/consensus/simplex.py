@@ -19,9 +19,9 @@ forbids one order, and rules 3 and 4 the other, because views only increase. So 
 by rule 1 every later notarized block descends from v's block.
 
 Deviations from the paper. Certificates are not broadcast, but sent only to a peer that has recently had to
-fetch one. A timeout yields a complaint, which is unsigned and can be withdrawn, instead of a nullify vote,
-which cannot: a validator that was merely cut off for a moment would otherwise be unable to vote finalize for
-the rest of a long term.
+fetch one, and to two more while f validators are down. A timeout yields a complaint, which is unsigned and
+can be withdrawn, instead of a nullify vote, which cannot: a validator that was merely cut off for a moment
+would otherwise be unable to vote finalize for the rest of a long term.
 """
 
 from collections import deque

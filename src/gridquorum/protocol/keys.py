@@ -31,6 +31,7 @@ class Purpose(bytes, Enum):
     CARD = b"gridquorum/1/card"
     ENTRY = b"gridquorum/1/ntry"
     VOTE = b"gridquorum/1/vote"
+    PROPOSAL = b"gridquorum/1/prop"
     HANDSHAKE = b"gridquorum/1/auth"
 
 

@@ -4,9 +4,10 @@ A message in it may leave at once. One that must follow a sync, which is any new
 that sync's job finishes, so no runtime can send it early.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from itertools import groupby
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from gridquorum.protocol.client_messages import ServerMessage
@@ -51,6 +52,14 @@ class Effects:
     # Freeing a state takes a millisecond, which can wait until the messages have left. Only the latest one
     # waits, since a laggard commits many blocks at once, and a city's state has hundreds of megabytes.
     garbage: object = None
+
+    def postpone_messages(self, peers: Set[int]) -> None:
+        """Move the messages for `peers`, which are down, behind the others up to the next broadcast."""
+        self.peer_messages = [
+            item
+            for _, items in groupby(self.peer_messages, lambda item: item[0] is None)
+            for item in sorted(items, key=lambda item: item[0] in peers)
+        ]
 
     def advance_batches(self, leader: int) -> None:
         """Halve the leader's wait for the uplink, so that its proposal travels beside a batch's last copies.

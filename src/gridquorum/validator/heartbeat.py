@@ -78,7 +78,7 @@ class Heartbeat:
         self._deadline_ms = 0.0
         self._clock_offset_ms = clock.local.get_time_ms() - clock.get_monotonic_ms()
         self._period_count = 0
-        self._vote_ms = float("-inf")
+        self._broadcast_ms = float("-inf")
         self._previous_votes: list[Vote] = []
         self._previous_status: Status | None = None
         self._alert_end_ms = -inf
@@ -95,8 +95,9 @@ class Heartbeat:
         for vote in self._list_unsettled_votes():
             self._outbox.send(peer, vote)
 
-    def record_vote(self, now_ms: float) -> None:
-        self._vote_ms = now_ms
+    def record_broadcast(self, now_ms: float) -> None:
+        """Call for a vote or a batch. Either shows that this validator is up, like a status."""
+        self._broadcast_ms = now_ms
 
     def step(self, complaint_terms: range, timer: Timer) -> None:
         is_periodic = timer.has_passed(self._deadline_ms)
@@ -110,10 +111,10 @@ class Heartbeat:
         offset_ms = self._clock.local.get_time_ms() - self._clock.get_monotonic_ms()
         is_changed |= abs(offset_ms - self._clock_offset_ms) > CLOCK_TOLERANCE_MS / 2
         self._clock_offset_ms = offset_ms
-        # A vote shows that this validator is up, like a status. No peer goes without both for an interval.
-        has_voted = self._vote_ms + STATUS_INTERVAL_MS > timer.now_ms
+        # No peer goes without both a status and a broadcast for an interval.
+        has_broadcast = self._broadcast_ms + STATUS_INTERVAL_MS > timer.now_ms
         has_solve, now_ms = self._chain.tip.state.solve is not None, timer.now_ms
-        is_spaced = has_voted and has_solve and not (complaint_terms or is_changed)
+        is_spaced = has_broadcast and has_solve and not (complaint_terms or is_changed)
         # The ledger itself tells the peers of a solve, so its start costs no status.
         if has_solve:
             self._raise_alert(now_ms)
@@ -130,9 +131,10 @@ class Heartbeat:
                 peers = [peer for peer in peers if self._is_idle_status_due(peer, now_ms)]
             self._send_statuses(status, self._select_receivers(peers) if is_spaced else peers, now_ms)
         if is_periodic:
-            self._deadline_ms = (self._vote_ms if is_spaced else timer.now_ms) + STATUS_INTERVAL_MS
+            self._deadline_ms = (self._broadcast_ms if is_spaced else timer.now_ms) + STATUS_INTERVAL_MS
             timer.request_wake(self._deadline_ms)
             self._pacemaker.round_trip_ms = self._peers.get_quorum_round_trip_ms()
+            self._pacemaker.median_round_trip_ms = self._peers.get_median_round_trip_ms()
             votes = self._list_unsettled_votes()
             for vote in votes:
                 if vote in self._previous_votes:

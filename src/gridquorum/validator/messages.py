@@ -132,7 +132,7 @@ class BatchRequest(Record, frozen=True, tag=13):
 
 
 class Acknowledgement(Record, frozen=True, tag=14):
-    """Tells the leader, or everyone, that the sender holds these batches and has authenticated them."""
+    """Tells the leader, or other peers, that the sender holds these batches and has authenticated them."""
 
     digests: BatchDigests
 
@@ -152,12 +152,8 @@ class BlockProposal(Record, frozen=True, tag=16):
     batch_digests: BatchDigests
     # The time that the leader expects to give the next block. It only lets followers execute ahead.
     next_time_ms: Counter = 0
-
-
-class ProposalRequest(Record, frozen=True, tag=23):
-    """Asks a peer that has voted in `view` for its copy of the leader's BlockProposal."""
-
-    view: Counter
+    # The leader's, of this record without it, if followers are to forward it; see voting/link_repair.py.
+    signature: Signature | None = None
 
 
 class SyncRequest(Record, frozen=True, tag=17):
@@ -214,7 +210,6 @@ PeerMessage = (
     | Acknowledgement
     | Omission
     | BlockProposal
-    | ProposalRequest
     | SyncRequest
     | SyncResponse
     | HistoryRequest

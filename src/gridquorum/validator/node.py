@@ -55,8 +55,8 @@ from gridquorum.validator.vote_tags import VoteTags
 from gridquorum.validator.voting.deferred_conflicts import DeferredConflicts
 from gridquorum.validator.voting.joint_recovery import JointRecovery
 from gridquorum.validator.voting.leader_monitor import LeaderMonitor
+from gridquorum.validator.voting.link_repair import LinkRepair
 from gridquorum.validator.voting.loss_recovery import LossRecovery
-from gridquorum.validator.voting.proposal_repair import ProposalRepair
 from gridquorum.validator.voting.proposals import Proposer
 from gridquorum.validator.voting.recovery import VoteRecovery, select_records
 from gridquorum.validator.voting.speculation import Speculator
@@ -124,7 +124,9 @@ class Node:
         self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
         self.executor = executor = Executor(simplex, chain, store, limits, self.stage_times, clock, outbox)
         self.voter = Voter(simplex, chain, executor, dissemination, pacemaker, limits)
-        self._proposal_repair = ProposalRepair(simplex, self.voter, pacemaker, outbox)
+        self._link_repair = LinkRepair(
+            index, key, simplex, self.voter, dissemination, peers, pacemaker, outbox
+        )
         self.leader_monitor = LeaderMonitor(
             index, simplex, chain, dissemination, peers, pacemaker, self.proposer
         )
@@ -134,7 +136,7 @@ class Node:
         self._intake = Intake(
             chain, self.relay, dissemination, self.clients, self.offloader, self.stage_times, clock
         )
-        self.vote_log = VoteLog(simplex, store, peers, self.stage_times, tags, outbox)
+        self.vote_log = VoteLog(simplex, store, self.stage_times, tags, outbox)
         self._heartbeat = Heartbeat(
             index, nonce, simplex, chain, store, peers, joint, loss, witnesses, pacemaker, self.clock, outbox
         )
@@ -144,7 +146,7 @@ class Node:
         self._prechecker = Prechecker(
             signatures, limits, executor, self.stage_times, clock, outbox, worker_count > 0
         )
-        self._peer_service = PeerService(simplex, chain, store, dissemination, self.voter, limits, outbox)
+        self._peer_service = PeerService(simplex, chain, store, dissemination, limits, outbox)
         self.catch_up = CatchUp(
             nonce, simplex, chain, store, peers, witnesses, pacemaker, limits, outbox, self._commit
         )
@@ -202,7 +204,6 @@ class Node:
                 if message.signer == peer:
                     self.peers.record_vote(peer, message.statement)
                     self._late_relays.record_vote(peer, message.statement)
-                    self._proposal_repair.record_vote(peer, message.statement)
                     self._vote_queue.receive(self._tags.take_tags(message))
             case messages.BatchMessage():
                 self._intake.receive_batch(peer, message)
@@ -213,12 +214,14 @@ class Node:
                 self.simplex.add_notarization(message)
             case Certificate():
                 self.catch_up.receive_certificate(peer, message)
+                self._link_repair.receive_certificate(peer, message)
             case messages.Acknowledgement():
                 pool.acknowledgements.add(peer, pool.select_unincluded(message.digests))
+                self._link_repair.receive_acknowledgement(peer, message.digests, now_ms)
             case messages.BlockProposal():
-                if self._proposal_repair.try_authenticate(peer, message):
+                if self._link_repair.receive_proposal(peer, message, now_ms):
                     self.stage_times.mark(Stage.PROPOSAL)
-                    self.voter.receive(peer, message, now_ms)
+                    self.voter.receive(message, now_ms)
                     self._speculator.receive(self.committee.get_leader(message.context.view), message)
             case messages.Status():
                 self._record_status(peer, message, now_ms)
@@ -282,7 +285,7 @@ class Node:
                 queue.count_all_votes()
             self._take_full_step(timer)
             self._deferral.record_step(kind, timer)
-        elif kind is StepKind.ADVANCE or self._intake.publish_batch(self.simplex.finalized.view, timer):
+        elif kind is StepKind.ADVANCE or self._publish_batch(timer):
             height = self.chain.height
             self._advance_block(timer)
             self._log_output(timer)
@@ -321,11 +324,12 @@ class Node:
             self._start_term(timer)
         if entry := self.recovery.take_rejoin_entry(timer):
             self._intake.submit_own_entry(entry)
-        self._intake.publish_batch(self.simplex.finalized.view, timer)
+        self._publish_batch(timer)
         if self.recovery.is_ready:
             self.dissemination.acknowledge(self.simplex.leader, timer)
         if self.simplex.leader == self.index:
             self._lead(timer)
+        self._link_repair.step(timer)
         has_executed = self._execute(timer)
         self.voter.vote(timer)
         if has_executed:
@@ -336,6 +340,11 @@ class Node:
                 timer.request_wake(timer.now_ms)
         if self.dissemination.has_fetched_batches:
             timer.request_wake(timer.now_ms)
+
+    def _publish_batch(self, timer: Timer) -> bool:
+        if is_published := self._intake.publish_batch(self.simplex.finalized.view, timer):
+            self._heartbeat.record_broadcast(timer.now_ms)
+        return is_published
 
     def _take_full_step(self, timer: Timer) -> None:
         self._follow_roster()
@@ -465,9 +474,10 @@ class Node:
     def _lead(self, timer: Timer) -> None:
         self.dissemination.fetch_omitted(self.pacemaker.timeout_ms / 2, timer)
         if proposal := self.proposer.create_proposal(timer):
+            proposal = self._link_repair.sign_proposal(proposal)
             self._outbox.broadcast(proposal)
             self.stage_times.mark(Stage.PROPOSAL)
-            self.voter.receive(self.index, proposal, timer.now_ms)
+            self.voter.receive(proposal, timer.now_ms)
 
     def _execute(self, timer: Timer) -> bool:
         """Return whether a proposal's result has become available without a job."""
@@ -490,14 +500,17 @@ class Node:
         if self.offloader:
             collection = self.dissemination.early_collection or collection
         while collection and self._prechecker.is_job_due(collection, kind is StepKind.FULL):
-            if not self.offloader and (self.vote_log.is_syncing or self.voter.has_proposal):
+            may_execute = self.voter.has_proposal and not self._link_repair.is_fetching
+            if not self.offloader and (self.vote_log.is_syncing or may_execute):
                 return
             self._prechecker.start_job(collection)
 
     def _log_output(self, timer: Timer) -> None:
         output = self.simplex.take_output()
         if output.votes:
-            self._heartbeat.record_vote(timer.now_ms)
+            self._heartbeat.record_broadcast(timer.now_ms)
+        for certificate in output.certificates:
+            self._link_repair.forward_certificate(certificate, timer.now_ms)
         self.vote_log.append_output(output, self._clock.get_monotonic_ms())
         for first, second in output.conflicts:
             self._accuse(first, second)

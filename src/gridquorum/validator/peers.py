@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from statistics import median
 from typing import Final
 
 from gridquorum.protocol.votes import Committee, Statement, VoteKind
@@ -60,6 +61,7 @@ class Peers:
     def __init__(self, committee: Committee, index: int) -> None:
         self._committee = committee
         self.by_index = {peer: Peer() for peer in range(committee.size) if peer != index}
+        self._send_order = list_peers(index, committee.size)
         self.own_height = 0
         # No shorter silence means anything.
         self.max_busy_ms = 0.0
@@ -73,6 +75,10 @@ class Peers:
 
     def list_connected(self) -> list[int]:
         return [index for index, peer in self.by_index.items() if peer.is_connected]
+
+    def list_up(self) -> list[int]:
+        """Return the peers that are not down, in the order of `list_peers`."""
+        return [index for index in self._send_order if index not in self.down_indexes]
 
     def list_fetching(self, now_ms: float) -> list[int]:
         """These get each new certificate: faulty validators may be withholding their votes from them."""
@@ -116,6 +122,10 @@ class Peers:
         """The round trip to the farthest of the nearest quorum, which f peers cannot inflate."""
         round_trips_ms = sorted(peer.round_trip_ms for peer in self.by_index.values() if peer.is_connected)
         return max(round_trips_ms[: self._committee.quorum - 1], default=0.0)
+
+    def get_median_round_trip_ms(self) -> float:
+        """Of the peers that are up. Unlike the longest one, a few retransmissions do not inflate it."""
+        return median([self.by_index[index].round_trip_ms for index in self.list_up()] or [0.0])
 
     def update_down_indexes(self, max_silence_ms: float, now_ms: float) -> None:
         self.detect_own_pause(now_ms)

@@ -6,7 +6,6 @@ from gridquorum.consensus.simplex import Output, Simplex
 from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator.effects import JobKind, Outbox
-from gridquorum.validator.peers import Peers
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.vote_tags import VoteTags
 from gridquorum.validator.voting.joint_recovery import is_non_voting
@@ -17,7 +16,6 @@ class VoteLog:
         self,
         simplex: Simplex,
         store: Store,
-        peers: Peers,
         stage_times: StageTimes,
         tags: VoteTags,
         outbox: Outbox,
@@ -26,7 +24,6 @@ class VoteLog:
         self.is_syncing = False
         self._simplex = simplex
         self._store = store
-        self._peers = peers
         self._stage_times = stage_times
         self._tags = tags
         self._outbox = outbox
@@ -51,8 +48,6 @@ class VoteLog:
     def append_output(self, output: Output, now_ms: float) -> None:
         for certificate in output.certificates:
             self._store.append(certificate)
-            for peer in self._peers.list_fetching(now_ms):
-                self._outbox.send(peer, certificate)
         for vote in output.votes:
             self._store.append(vote)
         self._unsynced_votes += output.votes

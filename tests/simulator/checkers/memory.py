@@ -55,6 +55,8 @@ def _create_limits(host):
         "Attestations._validators": digest_count,
         "Attestations._digests[]": MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
         "_Candidate.batches": MAX_BLOCK_BATCH_COUNT,
+        "LinkRepair._announced_digests": MAX_BLOCK_BATCH_COUNT,
+        "LinkRepair._fetches": MAX_BLOCK_BATCH_COUNT,
         "Limits._buckets": 3 * size + 2,
         "CheckQueue._waiting[]": node.limits.max_pool_bytes_per_relay // MIN_ENTRY_BYTES,
         "Collection._selected_digests": MAX_BLOCK_BATCH_COUNT,

@@ -257,10 +257,11 @@ class Dissemination:
         """During a round, one message covers all its batches; otherwise the leader would receive n^2."""
         if not self.pool.unacknowledged:
             return
-        if self.collection is None:
+        # An early round's batches arrive while the round before it awaits its finalization.
+        if (collection := self.early_collection or self.collection) is None:
             is_due = timer.has_passed(self._acknowledgement_deadline_ms)
         else:
-            is_due = not self.collection.missing_sites or timer.has_passed(self.collection.window_end_ms)
+            is_due = not collection.missing_sites or timer.has_passed(collection.window_end_ms)
         if is_due:
             unacknowledged, self.pool.unacknowledged = self.pool.unacknowledged, {}
             for digests in _split_digests(self.pool.select_unincluded(unacknowledged)):

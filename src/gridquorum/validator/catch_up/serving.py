@@ -1,9 +1,8 @@
-"""Answers peers' requests for proposals, batches and blocks, within a budget per peer."""
+"""Answers peers' requests for batches and blocks, within a budget per peer."""
 
 from typing import Final
 
 from gridquorum.consensus.simplex import Simplex
-from gridquorum.protocol.encoding import DIGEST_SIZE
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
 from gridquorum.validator.batches.dissemination import Dissemination
@@ -16,16 +15,13 @@ from gridquorum.validator.catch_up.sync_server import (
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Outbox
 from gridquorum.validator.limits import TICK_MS, Limits
-from gridquorum.validator.voting.voter import Voter
 
 # What one peer may fetch. Catching up needs more than a block per tick.
 SERVED_BLOCKS_PER_TICK: Final = 0.5
 SERVED_BLOCK_BURST: Final = 4
 MIN_REQUEST_COST_BYTES: Final = 16 * 1024
 
-PeerRequest = (
-    messages.ProposalRequest | messages.BatchRequest | messages.SyncRequest | messages.HistoryRequest
-)
+PeerRequest = messages.BatchRequest | messages.SyncRequest | messages.HistoryRequest
 
 
 def compute_refill_time_ms(response_bytes: int, limits: Limits) -> float:
@@ -41,7 +37,6 @@ class PeerService:
         chain: Chain,
         store: Store,
         dissemination: Dissemination,
-        voter: Voter,
         limits: Limits,
         outbox: Outbox,
     ) -> None:
@@ -49,7 +44,6 @@ class PeerService:
         self._chain = chain
         self._store = store
         self._dissemination = dissemination
-        self._voter = voter
         self._limits = limits
         self._outbox = outbox
 
@@ -67,11 +61,6 @@ class PeerService:
         if not budget.try_spend(MIN_REQUEST_COST_BYTES, tick):
             return False
         response: messages.SyncResponse | messages.HistoryResponse
-        if isinstance(request, messages.ProposalRequest):
-            if proposal := self._voter.get_proposal(request.view):
-                budget.charge(DIGEST_SIZE * len(proposal.batch_digests))
-                self._outbox.send(peer, proposal)
-            return True
         if isinstance(request, messages.BatchRequest):
             budget.charge(self._dissemination.serve(peer, request))
             return True

@@ -48,7 +48,6 @@ from gridquorum.validator.hosting.witness_links import WitnessLinks
 from gridquorum.validator.hosting.workers import Workers, choose_worker_count
 from gridquorum.validator.messages import HistoryRequest, SyncRequest
 from gridquorum.validator.node import Node, NodeStatus
-from gridquorum.validator.peers import list_peers
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
 HEALTH_POLL_SECONDS: Final = 0.25
@@ -306,6 +305,8 @@ class ValidatorProcess:
             self._stepper.queue_step()
 
     def _send_messages(self, effects: Effects) -> None:
+        if down_indexes := self.node.peers.down_indexes:
+            effects.postpone_messages(down_indexes)
         effects.advance_batches(self.node.simplex.leader)
         for peer, messages in effects.peer_messages:
             if peer is None:
@@ -318,7 +319,7 @@ class ValidatorProcess:
             self.send_to_client(cast(Connection, client), message)
 
     def _broadcast(self, frames: list[bytes]) -> None:
-        for peer in list_peers(self.node.index, self.node.committee.size):
+        for peer in (*self.node.peers.list_up(), *self.node.peers.down_indexes):
             if connection := self.peer_links.connections.get(peer) if len(frames) > 1 else None:
                 connection.cork()
             for frame in frames:

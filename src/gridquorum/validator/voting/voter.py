@@ -36,8 +36,6 @@ STALE_COMPLAINT_DELAY_MS: Final = 1000.0
 class _Candidate:
     proposal: BlockProposal
     arrival_ms: float
-    # The leader, or the peer whose copy authenticated the proposal.
-    source: int
     batches: list[PooledBatch] | None = None
     executed: ExecutedBlock | None = None
     # Whether it was complete within the permitted age.
@@ -116,15 +114,15 @@ class Voter:
         candidate = self._candidates[self._simplex.committee.get_leader(view)].get(view)
         return candidate.proposal if candidate else None
 
-    def receive(self, source: int, proposal: BlockProposal, now_ms: float) -> None:
-        """The caller has authenticated `proposal` as that of its view's leader; see proposal_repair.py."""
+    def receive(self, proposal: BlockProposal, now_ms: float) -> None:
+        """The caller has authenticated `proposal` as that of its view's leader; see link_repair.py."""
         context = proposal.context
         if context.epoch != self._simplex.committee.epoch:
             return
         leader = self._simplex.committee.get_leader(context.view)
         candidates = self._candidates[leader]
         if context.view not in candidates:
-            candidates.put(context.view, _Candidate(proposal, now_ms, source))
+            candidates.put(context.view, _Candidate(proposal, now_ms))
             if leader == self._simplex.leader:
                 self._pacemaker.promptness.proposal_ms = now_ms
         elif candidates[context.view].proposal != proposal:
@@ -273,16 +271,16 @@ class Voter:
         if collection := self._dissemination.collection:
             elapsed_ms = min(candidate.arrival_ms - collection.opened_ms, self._pacemaker.timeout_ms)
             delay_ms = max(delay_ms, min(elapsed_ms / 2, collection.window_end_ms - candidate.arrival_ms))
-        if timer.has_passed(candidate.arrival_ms + min(delay_ms, self._pacemaker.repair_delay_ms)):
+        if self._pacemaker.is_quorum_bare:
+            # link_repair.py fetches sooner, and from other peers.
+            delay_ms = max(delay_ms, self._pacemaker.allowance_ms)
+        if timer.has_passed(candidate.arrival_ms + delay_ms):
             if self._dissemination.trusts_relays:
                 # An honest leader may have to send this batch to everyone. The request ends that trust.
                 self._pacemaker.expect_block(timer.now_ms)
                 self._pacemaker.postpone_block(timer.now_ms + self._pacemaker.timeout_ms)
             retry_ms = self._pacemaker.timeout_ms / 2
-            # A peer that has served the proposal may be faulty, so a retry goes to the leader.
-            is_retry = timer.now_ms >= candidate.arrival_ms + retry_ms
-            peer = self._simplex.leader if is_retry else candidate.source
-            self._dissemination.request(missing_digests, peer, retry_ms, timer)
+            self._dissemination.request(missing_digests, self._simplex.leader, retry_ms, timer)
         return None
 
     def _may_close_round(self, batches: list[PooledBatch], vote_count: int, timer: Timer) -> bool:
