@@ -158,8 +158,9 @@ def test_delay_in_one_direction_neither_moves_a_right_clock_nor_halts_the_ledger
         assert HealthTracker(host.node).get_clock_skew_ms() == pytest.approx(0, abs=500)
 
 
-@pytest.mark.xfail(strict=True, reason="the estimate of the round trip lags, so a proposal arrives too old")
-def test_sudden_delay_in_one_direction_stalls_no_block(create_cluster):
-    cluster = start_cluster_with_one_way_delay(create_cluster, is_upward_slow=False, skew_ms=0)
-    height = cluster.ledger.height
-    wait_until(cluster, "a block", 10_000, lambda: cluster.ledger.height > height)
+@pytest.mark.parametrize("is_upward_slow", [False, True])
+def test_sudden_delay_in_one_direction_stalls_no_block(create_cluster, is_upward_slow):
+    cluster = start_cluster_with_one_way_delay(create_cluster, is_upward_slow, skew_ms=0)
+    for _ in range(4):
+        height = cluster.ledger.height
+        wait_until(cluster, "a block", 10_000, lambda height=height: cluster.ledger.height > height)

@@ -121,8 +121,8 @@ class Node:
             Offloader(signatures, authenticator, limits, worker_count, outbox) if worker_count else None
         )
         self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, outbox)
-        self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
         self.executor = executor = Executor(simplex, chain, store, limits, self.stage_times, clock, outbox)
+        self.proposer = Proposer(simplex, chain, dissemination, pacemaker, peers)
         self.voter = Voter(simplex, chain, executor, dissemination, pacemaker, limits)
         self._link_repair = LinkRepair(
             index, key, simplex, self.voter, dissemination, peers, pacemaker, outbox

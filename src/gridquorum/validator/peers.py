@@ -1,7 +1,8 @@
 """What this validator knows of the others: whether they are up, how far away, and how far ahead."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from operator import attrgetter
 from statistics import median
 from typing import Final
 
@@ -35,7 +36,9 @@ class Peer:
     fetched_ms: float = float("-inf")
     status: Status | None = None
     status_ms: float = 0.0
+    # Smoothed, and the latest sample.
     round_trip_ms: float = 0.0
+    latest_round_trip_ms: float = 0.0
     # The view that it has entered according to its latest vote, which nothing has checked.
     voting_view: int = 0
     # The latest rounds in a row in which it was a slow relay, of those that showed its pace.
@@ -97,7 +100,7 @@ class Peers:
         peer.status, peer.status_ms = status, now_ms
         self.detect_own_pause(now_ms)
         if status.echo_us is not None and status.echo_us / 1000 >= self.resumed_ms:
-            sample_ms = max(now_ms - status.echo_us / 1000, 0.0)
+            peer.latest_round_trip_ms = sample_ms = max(now_ms - status.echo_us / 1000, 0.0)
             # A pause of the peer yields huge samples, which must not stretch the timeouts for long.
             sample_ms = min(sample_ms, 4 * peer.round_trip_ms + STATUS_INTERVAL_MS)
             weight = _ROUND_TRIP_WEIGHT if peer.round_trip_ms else 1.0
@@ -120,8 +123,15 @@ class Peers:
 
     def get_quorum_round_trip_ms(self) -> float:
         """The round trip to the farthest of the nearest quorum, which f peers cannot inflate."""
-        round_trips_ms = sorted(peer.round_trip_ms for peer in self.by_index.values() if peer.is_connected)
-        return max(round_trips_ms[: self._committee.quorum - 1], default=0.0)
+        return self._select_quorum_time_ms(attrgetter("round_trip_ms"))
+
+    def get_latest_round_trip_ms(self) -> float:
+        """The same by each peer's latest sample, which follows a sudden rise at once."""
+        return self._select_quorum_time_ms(attrgetter("latest_round_trip_ms"))
+
+    def _select_quorum_time_ms(self, get_time_ms: Callable[[Peer], float]) -> float:
+        times_ms = sorted(get_time_ms(peer) for peer in self.by_index.values() if peer.is_connected)
+        return max(times_ms[: self._committee.quorum - 1], default=0.0)
 
     def get_median_round_trip_ms(self) -> float:
         """Of the peers that are up. Unlike the longest one, a few retransmissions do not inflate it."""

@@ -20,6 +20,7 @@ from gridquorum.validator.batches.pool import PooledBatch
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.messages import BlockProposal
+from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.speculation import TimeAnnouncer
 
@@ -48,13 +49,14 @@ class Proposer:
     """The leader's duty. Followers evaluate it too, to know when a block is overdue."""
 
     def __init__(
-        self, simplex: Simplex, chain: Chain, dissemination: Dissemination, pacemaker: Pacemaker
+        self, simplex: Simplex, chain: Chain, dissemination: Dissemination, pacemaker: Pacemaker, peers: Peers
     ) -> None:
         self.term_start_ms = 0.0
         self._simplex = simplex
         self._chain = chain
         self._dissemination = dissemination
         self._pacemaker = pacemaker
+        self._peers = peers
         self._proposed_view = 0
         self._time_announcer = TimeAnnouncer()
         self._spacing = IdleSpacing(IDLE_BLOCK_INTERVAL_MS)
@@ -97,6 +99,10 @@ class Proposer:
         self._proposed_view = view
         self._dissemination.retain_proposed(batches)
         round_trip_ms = self._pacemaker.round_trip_ms
+        if simplex.committee.is_term_start(view):
+            # A sudden rise of the delay ends a term before the smoothed round trip has followed it.
+            latest_ms = min(self._peers.get_latest_round_trip_ms(), 1000 * MAX_ROUND_TRIP_S)
+            round_trip_ms = max(round_trip_ms, latest_ms)
         # One direction may take all of a supported round trip.
         delay_ms = (round_trip_ms + min(round_trip_ms, 1000 * MAX_ROUND_TRIP_S)) / 2
         time_ms = timer.time_ms + max(round(delay_ms) - MAX_AGE_AT_ARRIVAL_MS, 0)
