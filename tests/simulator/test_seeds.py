@@ -112,11 +112,16 @@ def test_planted_bug_is_caught(name):
 
 
 def test_f_plus_one_byzantine_validators_fork_the_ledger():
-    with pytest.raises(CheckError, match=r"fork: .* holds a second header"):
-        for seed in range(MAX_SEARCHED_SEED_COUNT):
+    """They break other rules too, and the seed decides which of them is checked first."""
+    for seed in range(MAX_SEARCHED_SEED_COUNT):
+        try:
             run_seed(
                 seed, 4, faults=[faults.delay_messages], adversaries={0: [Equivocator], 1: [Equivocator]}
             )
+        except CheckError as error:
+            if re.search(r"fork: .* holds a second header", str(error)):
+                return
+    pytest.fail("no seed forked the ledger")
 
 
 def test_seed_gives_the_same_ledger_under_another_hash_seed():

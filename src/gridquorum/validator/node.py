@@ -342,7 +342,9 @@ class Node:
             timer.request_wake(timer.now_ms)
 
     def _publish_batch(self, timer: Timer) -> bool:
-        if is_published := self._intake.publish_batch(self.simplex.finalized.view, timer):
+        is_published = self._intake.publish_batch(self.simplex.finalized.view, timer)
+        # In a bare quorum, the loss of a needless status would delay the votes behind it.
+        if is_published and self.pacemaker.is_quorum_bare:
             self._heartbeat.record_broadcast(timer.now_ms)
         return is_published
 

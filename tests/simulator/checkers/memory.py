@@ -40,6 +40,7 @@ def _create_limits(host):
     queued_count = 2 * len(node.genesis.sites) * MAX_QUEUED_ENTRIES_PER_KEY
     return {
         "Simplex.notarizations": open_view_count,
+        "Simplex.superseded_notarizations": open_view_count,
         "Simplex.nullifications": open_view_count,
         "Chain": 2 * open_view_count + MAX_ABANDONED_BLOCK_COUNT,
         "Tally._signatures": size * MAX_VOTES_PER_SIGNER,

@@ -257,8 +257,11 @@ class Dissemination:
         """During a round, one message covers all its batches; otherwise the leader would receive n^2."""
         if not self.pool.unacknowledged:
             return
-        # An early round's batches arrive while the round before it awaits its finalization.
-        if (collection := self.early_collection or self.collection) is None:
+        collection, early = self.collection, self.early_collection
+        # An early round's bids arrive while the round before it awaits its finalization.
+        if early and all(early.get_bidders(self.pool.batches[key]) for key in self.pool.unacknowledged):
+            collection = early
+        if collection is None:
             is_due = timer.has_passed(self._acknowledgement_deadline_ms)
         else:
             is_due = not collection.missing_sites or timer.has_passed(collection.window_end_ms)

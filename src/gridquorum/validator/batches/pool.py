@@ -134,9 +134,15 @@ class BatchPool:
         }
         self._quotas[None] = _Quota(MAX_BLOCK_BATCH_COUNT, lambda: limits.max_block_bytes)
         self._included: BoundedMap[Digest, None] = BoundedMap(MAX_INCLUDED_DIGEST_COUNT)
+        # See `remove_proposed`.
+        self._filtered: BoundedMap[Digest, None] = BoundedMap(MAX_INCLUDED_DIGEST_COUNT)
 
     def is_known(self, digest: Digest) -> bool:
         return digest in self.batches or digest in self._included
+
+    def select_unproposed(self, digests: Iterable[Digest]) -> list[Digest]:
+        """Leave out the batches of finalized proposals, also those that a filter has changed."""
+        return [digest for digest in self.select_unincluded(digests) if digest not in self._filtered]
 
     def select_unincluded(self, digests: Iterable[Digest]) -> list[Digest]:
         return [digest for digest in digests if digest not in self._included]
@@ -176,6 +182,7 @@ class BatchPool:
         for attestations in (self.acknowledgements, self.omissions, self.confirmations):
             attestations.remove_digests(digests)
         for digest in digests:
+            self._filtered.put(digest, None)
             self.remove(digest)
 
     def record_block(self, batches: Iterable[Batch], view: float = inf) -> None:

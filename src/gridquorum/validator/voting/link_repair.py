@@ -12,7 +12,7 @@ A faulty peer gains nothing by naming useless batches: it could stall a bare quo
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from math import inf
 from typing import Final, NamedTuple
 
@@ -113,7 +113,8 @@ class LinkRepair:
     def receive_acknowledgement(self, sender: int, digests: Sequence[Digest], now_ms: float) -> None:
         view = self._simplex.view
         if self._pacemaker.is_quorum_bare and self._get_collection() and not self._voter.get_proposal(view):
-            self._schedule_fetches(digests, sender, view, now_ms)
+            # A leader that fetched a filtered batch would propose it again, and all peers would lack it.
+            self._schedule_fetches(self._dissemination.pool.select_unproposed(digests), sender, view, now_ms)
 
     def step(self, timer: Timer) -> None:
         if self._fetches:
@@ -145,7 +146,7 @@ class LinkRepair:
     def _fetch_batches(self, timer: Timer) -> None:
         digests_by_peer: defaultdict[int, list[Digest]] = defaultdict(list)
         for digest, fetch in list(self._fetches.items()):
-            if self._dissemination.pool.is_known(digest) or self._view <= self._simplex.finalized.view:
+            if digest in self._dissemination.pool.batches or self._view <= self._simplex.finalized.view:
                 del self._fetches[digest]
             elif fetch.attempt_count < MAX_FETCH_ATTEMPT_COUNT and timer.has_passed(fetch.due_ms):
                 digests_by_peer[self._select_source(fetch)].append(digest)
@@ -160,12 +161,12 @@ class LinkRepair:
             self._view, self._announced_digests, self._fetches = view, set(), {}
 
     def _schedule_fetches(
-        self, digests: Sequence[Digest], holder: int | None, view: int, now_ms: float
+        self, digests: Iterable[Digest], holder: int | None, view: int, now_ms: float
     ) -> None:
         self._enter_view(view)
         fetch = _Fetch(now_ms + self._get_delay_ms(now_ms), holder)
         for digest in digests:
-            if not self._dissemination.pool.is_known(digest) and len(self._fetches) < MAX_BLOCK_BATCH_COUNT:
+            if digest not in self._dissemination.pool.batches and len(self._fetches) < MAX_BLOCK_BATCH_COUNT:
                 self._fetches.setdefault(digest, fetch)
 
     def _get_collection(self) -> Collection | None:
