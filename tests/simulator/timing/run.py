@@ -79,7 +79,7 @@ def start_host_fault(host, mode, colluders):
         host.start_fault(mode, colluders, CENSORED_SITES)
 
 
-def time_solve(cluster, mode="none"):
+def time_solve(cluster, mode="none", is_cold=False):
     """Return the time from the solve's first finalized block until every site holds its row."""
     ledger, scheduler = cluster.ledger, cluster.scheduler
 
@@ -92,8 +92,9 @@ def time_solve(cluster, mode="none"):
 
     # A censor starts before the first bid, which would otherwise get the sites into the schedule.
     fault_round = 1 if mode in ("censor", "silent-site") else FAULT_ROUND
-    cluster.start_next_interval()
-    run_until("a solve starts", lambda: get_outcome().open_solve)
+    if not is_cold:
+        cluster.start_next_interval()
+    run_until("a solve starts", lambda: ledger.height and get_outcome().open_solve)
     start_ms, start_view = scheduler.now_ms, ledger.headers[ledger.height].context.view
     run_until("the fault's round", lambda: get_outcome().open_solve.round >= fault_round)
     start_fault(cluster, mode)
@@ -103,7 +104,8 @@ def time_solve(cluster, mode="none"):
     run_until(
         "every site holds its row, and knows from when it binds",
         lambda: all(
-            client.row.header.outcome.schedule.solve == end.outcome.solve_end.solve
+            client.row
+            and client.row.header.outcome.schedule.solve == end.outcome.solve_end.solve
             and client.row.binding_interval is not None
             for client in clients
         ),
@@ -126,11 +128,12 @@ def time_solves(
     solve_count=2,
     latency_ms=0.5,
     max_cost_factor=1.0,
+    is_cold=False,
     **overrides,
 ):
     """The fault starts in the first of the timed solves, and lasts. Validator 0 has the slowest machine.
 
-    `overrides` are further fields of `Settings`.
+    With `is_cold`, the cold solve is the first timed one. `overrides` are further fields of `Settings`.
     """
     settings = Settings(
         validator_count=validator_count,
@@ -146,6 +149,8 @@ def time_solves(
     with start_cluster(settings, Random(seed)) as cluster, connect_sites(cluster):
         for host in cluster.hosts:
             host.cost_factor = max_cost_factor ** (1 - host.index / (validator_count - 1))
+        if is_cold:
+            return [time_solve(cluster, mode, is_cold), *(time_solve(cluster) for _ in range(1, solve_count))]
         wait_until(
             cluster,
             "the cold solve ends",
