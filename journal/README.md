@@ -133,6 +133,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Small gateways: idle traffic, disk writes and memory](small-gateways.md)
 - [The re-solve while validators fail](fault-tail.md)
 - [200 rounds on slow links, with real packets](slow-links.md)
+- [Rounds of a bare quorum on lossy links](lossy-rounds.md)
 - [What sets the pace on separate machines](separate-machines.md)
 - [400 agents, each in its own process](separate-agents.md)
 - [Scaling](scaling.md)

@@ -1,6 +1,6 @@
 # 200 rounds time out with ten validators paused and 2% loss
 
-**Found by** the project's own records; see [slow-validators.md](../slow-validators.md). It is mitigated, and still open.
+**Found by** the project's own records; see [slow-validators.md](../slow-validators.md). It is fixed; see the end of this page.
 
 **How it showed.** With a 20 ms round trip, 2% loss and ten validators paused, 204 forced rounds took the whole 60 s. Healthy, 200 took 40 s.
 
@@ -19,7 +19,7 @@
 | Fillers and forwarded certificates | 176 |
 | Each message between validators on two connections | 155 |
 
-**Change.** A connection that the kernel's counters show to be distant and lossy sends a filler after each write (`LossMonitor` in `network/tcp.py`). The receiver's acknowledgement of the filler reveals a loss after one round trip. Other connections send none.
+**Change.** A connection that the kernel's counters show to be distant and lossy sends a filler after each write (`LossMonitor` in `network/loss_probes.py`). The receiver's acknowledgement of the filler reveals a loss after one round trip. Other connections send none.
 
 Real processes ran through the same device in real time: 31 validators, 62 sites and about 62 rounds, with and without fillers side by side, twice, at a load of about 60 on 32 cores. Seconds:
 
@@ -30,7 +30,7 @@ Real processes ran through the same device in real time: 31 validators, 62 sites
 
 **Cost.** On lossy links a validator used 8 to 15% more CPU time. On that overloaded machine the healthy solve was slower by as much.
 
-**Why it stays open.** No run has shown 200 rounds of 400 sites within 60 s on such links: one shared machine is too slow for that. A sixth off the 294 ms that were measured on separate machines would give 50 s, which is an estimate. The run that took 57.6 s at 20 Mbit/s under mixed faults had no loss, and gains nothing. The check of every bid's signature adds a calculated 4.4 s to it, so it would probably time out; see the last table.
+**Why it stayed open.** No run has shown 200 rounds of 400 sites within 60 s on such links: one shared machine is too slow for that. A sixth off the 294 ms that were measured on separate machines would give 50 s, which is an estimate. The run that took 57.6 s at 20 Mbit/s under mixed faults had no loss, and gains nothing. The check of every bid's signature adds a calculated 4.4 s to it, so it would probably time out; see the last table.
 
 Forwarding was then built: while `f` peers are down, a validator sent each certificate to its next three peers. In the simulator, whose losses cost up to 200 ms, a round went from 330 to 298 ms with 13 validators (six seeds), and from 447 to 387 ms with 31 (two seeds). Forwarding to all peers gained no more, since batches and bids are lost too. That still misses 300 ms, so it was not kept.
 
@@ -70,7 +70,7 @@ That rise of 12 ms is not established. It was 21 ms on seeds 0 to 7, which raise
 The suspect was the precheck of several batches as one table. The model charges it per signature, so it changes the random draws and not the mean cost. It was not measured alone, and was kept.
 
 **Repair from another peer.** A trace of 13 validators showed about three stalled links a round. A stall holds every later message of its link, but another peer nearly always has that message.
-So a bare quorum now [fetches it](../../docs/protocol.md#lossy-links). Unlike forwarding and a second connection, that sends nothing until a message is overdue. Seconds for 200 rounds, from the second solve of
+So a bare quorum fetched it. Unlike forwarding and a second connection, that sends nothing until a message is overdue. Seconds for 200 rounds, from the second solve of
 
     python -m tests.simulator.timing --modes pause --validators 13 --latency-ms 10 --loss-percent 2 --seeds 0:24
 
@@ -87,4 +87,7 @@ Three of its 24 seeds still take 60.2 to 61.4 s, and 31 validators take 67 s (on
 
 **With real packets**, before that repair, 400 sites and 31 validators [took 56 to 57 s](../slow-links.md) in three runs with a floor of 20 ms, and timed out in a fourth on a contended host. With 200 ms they timed out after 182 rounds.
 
-**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`, and `tests/simulator/test_lossy_links.py`, whose test with 200 ms and 31 validators is expected to fail. `tests/simulator/test_link_repair.py` stalls single links.
+**Fix.** Fillers continue until a write is acknowledged, and a bare quorum [forwards](../../docs/protocol.md#lossy-links) its proposal, its certificates and its batches' digests in a ring. [lossy-rounds.md](../lossy-rounds.md) has the measurements and the costs.
+With real packets, 200 rounds take 44 to 45 s. The floor of 200 ms was not rerun at full size.
+
+**Tests.** `tests/network/test_loss_probes.py` and `tests/simulator/test_lossy_links.py`. `tests/simulator/test_link_repair.py` stalls single links.
