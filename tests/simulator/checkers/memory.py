@@ -40,7 +40,8 @@ def _create_limits(host):
     queued_count = 2 * len(node.genesis.sites) * MAX_QUEUED_ENTRIES_PER_KEY
     return {
         "Simplex.notarizations": open_view_count,
-        "Simplex.superseded_notarizations": open_view_count,
+        # A laggard keeps those above its tip. The others stay until its next full step.
+        "Simplex.superseded_notarizations": open_view_count + MIN_DEFAULT_LIMIT,
         "Simplex.nullifications": open_view_count,
         "Chain": 2 * open_view_count + MAX_ABANDONED_BLOCK_COUNT,
         "Tally._signatures": size * MAX_VOTES_PER_SIGNER,
