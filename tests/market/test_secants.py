@@ -3,23 +3,29 @@
 import numpy as np
 import pytest
 
-from gridquorum.market.exchange import secants
+from gridquorum.market.exchange import secants, update
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.history import AnswerHistory
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import MAX_STEP_BITS, expand_steps
 from gridquorum.protocol.units import MAX_POWER_W, PRICE_SCALE, VECTOR_SHAPE
+from tests.market.flat_zones import create_flat_zones
 
 SITE_COUNT = 6
 
 
-def compute_resistances(power_w, gradient, step_bits):
-    """`power_w` and `gradient` are by bid, from the earliest on."""
-    sites, is_counted = np.arange(len(step_bits)), np.ones(len(step_bits), np.bool_)
-    history = AnswerHistory.create(len(sites))
+def record_bids(power_w, gradient, step_bits):
+    """Return the history and the last answers. `power_w` and `gradient` are by bid, from the earliest on."""
+    sites, history = np.arange(len(step_bits)), AnswerHistory.create(len(step_bits))
     for vectors in zip(power_w, gradient, strict=True):
         answers = Answers(*vectors, step_bits, np.abs(vectors[1]).max((1, 2)))
-        history = history.append(sites, answers, is_counted)
-    recent, site_zones = secants.RecentBids(history, sites), np.zeros((len(sites), 2), np.int64)
+        history = history.append(sites, answers, sites >= 0)
+    return secants.RecentBids(history, sites), answers
+
+
+def compute_resistances(power_w, gradient, step_bits):
+    recent, answers = record_bids(power_w, gradient, step_bits)
+    is_counted, site_zones = np.ones(len(step_bits), np.bool_), np.zeros((len(step_bits), 2), np.int64)
     pool_step_w = expand_steps(step_bits).sum(0, keepdims=True)
     return secants.compute_resistances(recent, is_counted, site_zones, answers, step_bits, pool_step_w)
 
@@ -82,3 +88,25 @@ def test_only_the_sites_with_the_largest_steps_count(monkeypatch):
     step_bits[[1, 4]] += 3
     gradient += np.arange(SITE_COUNT)[:, None, None]
     assert np.array_equal(compute_resistances(power_w, gradient, step_bits).gradient, gradient[-1, [1, 4]])
+
+
+@pytest.mark.parametrize("pace", [update.Pace.RELAXED, update.Pace.ANCHORED])
+def test_shortage_that_stores_only_pass_on_gets_a_larger_push(pace):
+    power_w, gradient, step_bits = create_store_bids(np.random.default_rng(5), range(10, 18))
+    recent, answers = record_bids(power_w, gradient, step_bits)
+    warm_start = update.WarmStart(0, -gradient[-1, 0], power_w[-1], np.zeros(step_bits.shape, np.int16))
+    width_w, zones = np.full((SITE_COUNT, 2, 1), 1 << 20), create_flat_zones([None] * SITE_COUNT)
+    exchange = update.start_exchange(MarketParameters(), width_w, warm_start, 0, zones)
+    target_w, nobody = answers.total_w.copy(), np.zeros(SITE_COUNT, np.bool_)
+    target_w[0, 10:18] -= 600
+    observation = update.observe_round(exchange, target_w, answers, ~nobody, nobody)
+
+    def compute_pushes_w(bids):
+        """Return by how much sites that respond by their steps would draw less."""
+        requests = update.update_exchange(exchange, observation, 1 << 16, pace, nobody, bids).requests
+        slide_w = expand_steps(requests.step_bits) * (requests.prices + answers.gradient) / PRICE_SCALE
+        return (answers.power_w - requests.reference_w + slide_w).sum(0)[0, 10:18]
+
+    ratios = compute_pushes_w(recent) / compute_pushes_w(None)
+    assert (ratios > update.EXTENSION_ITERATION_COUNT / 2).all()
+    assert (ratios < update.EXTENSION_ITERATION_COUNT + 2).all()
