@@ -19,16 +19,17 @@ An outage without an expected return makes all intervals scarce, so the battery 
 `compute_moved_power` removes such moves from a claim, but sees only rises and falls against the row or against 0. The lost generator raises every interval above both, so no fall is visible.
 [An earlier fix](bug-charging-store-claims-need.md) covered only a store without a load.
 
-## Fix of the suspension
-`compute_outage_moves` measures the moves around the site's median change in the scarce intervals, up to what it adds in most of them. They do not count as added power in the test for a false need.
-A liar that spreads a false need over the scarce intervals can thereby avoid the suspension by using a quarter of what it adds, and not half. It pays as before, except in a secondary claim.
+## Two failed attempts
+Both measured a site's moves around its median change in the scarce intervals, up to that median. Both were reverted, so the bug is open.
 
-## A failed attempt on the payment
-Removing those moves from the claim itself ended the payment too. But twelve cases of [liars that bid like a store](bug-liars-bid-like-a-store.md) then paid nothing: the claim no longer covered the imbalance, and the secondary one was in an interval with an honest bid.
-So the site still pays for the part of its bid that its meter does not confirm.
-
-| Other option | Risk |
+| Attempt | Why it failed |
 | --- | --- |
-| Let the meter confirm the site's lowest bid of any scarce interval | A liar could bid honestly in one of them. |
+| Remove those moves from the claim | Twelve cases of [liars that bid like a store](bug-liars-bid-like-a-store.md) paid nothing: the claim no longer covered the imbalance, and the secondary one was in an interval with an honest bid. |
+| Discount them only in the test for a false need | Any site could avoid the suspension by using 26% of what it added, and not half, since the ledger sees neither an outage nor a store. The honest site still paid, and was still suspended if its outage covered at most 48 of 96 scarce intervals. |
 
-**Tests:** `tests/market/test_honest_members.py`, `test_store_that_charges_during_the_outage_of_its_site_claims_no_need`, with these numbers in every interval. The one after it is an expected failure.
+The second attempt passed its test only because the test's outage had been extended from 2 intervals to all 96. The fix's tester, a model, found both faults. The test has its original data again.
+
+A liar can send the same bids and show the same reading as the honest site. A rule that uses only these therefore excuses both or neither.
+Letting the meter confirm the site's lowest bid of any scarce interval was not built for that reason: a liar could bid honestly in one of them.
+
+**Tests:** `tests/market/test_honest_members.py`. `test_store_that_charges_during_the_outage_of_its_site_claims_no_need` has these numbers, and is an expected failure. `test_need_in_all_scarce_intervals_is_false_below_half` fails with the second attempt.

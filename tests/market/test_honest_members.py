@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.credit import ranges
-from gridquorum.market.credit.claims import Claim, compute_outage_moves, list_liabilities
+from gridquorum.market.credit.claims import Claim, list_liabilities
 from gridquorum.market.credit.credit import record_failure
 from gridquorum.market.metering.network import create_network
 from gridquorum.market.reconciliation import suspects
@@ -112,36 +112,37 @@ def test_store_that_charges_for_a_scarce_interval_claims_no_need():
     assert claim.bids_w[:2].tolist() == [0, 80_000]
 
 
-def list_liabilities_of_store_in_outage():
+@mark_known_bug("a store's move is hidden by its site's own outage, and counts as a false need")
+def test_store_that_charges_during_the_outage_of_its_site_claims_no_need():
     """Site 0 has a load of 1,000 kW and a store of 230 kW. Its generator and site 1 have failed."""
     district = start_district()
     topology, interval = district.topology, district.state.settlement.unsettled_interval + 2 * HORIZON
     rows_w, bids_w = np.zeros((2, topology.site_count, 2, HORIZON), np.int64)
-    rows_w[:2, 0], bids_w[0, 0] = [[460_000], [-1_000_000]], np.resize([1_230_000, 770_000], HORIZON)
-    positions = {interval + offset: Mock(power_w=rows_w[..., offset]) for offset in range(HORIZON)}
+    rows_w[:2, 0, :2], bids_w[0, 0, :2] = [[460_000], [-1_000_000]], [1_230_000, 770_000]
+    positions = {interval + offset: Mock(power_w=rows_w[..., offset]) for offset in range(2)}
     failure = Mock(market=0, interval=interval, imbalance_w=1_230_000, feeder=None)
     vectors = bids_w, rows_w, np.ones_like(bids_w), bids_w[0, 0]
     claim = record_failure(topology, district.state.credit, positions, failure, interval, *vectors).claims[0]
     # Without a new schedule its agent stays near its row, so the store supplies in the first interval.
     network, metered_w = create_network(topology), bids_w[..., 1]
-    return list_liabilities(network, claim, metered_w, rows_w[..., 0], rows_w[:, 1, 0], 10_000)
+    liabilities = list_liabilities(network, claim, metered_w, rows_w[..., 0], rows_w[:, 1, 0], 10_000)
+    assert [item.site for item in liabilities if item.is_false] == []
 
 
-def test_store_that_charges_during_the_outage_of_its_site_claims_no_need():
-    assert [item.site for item in list_liabilities_of_store_in_outage() if item.is_false] == []
-
-
-@mark_known_bug("journal/bugs/bug-store-in-outage-claims-need.md")
-def test_store_that_charges_during_the_outage_of_its_site_pays_for_no_failed_solve():
-    assert [item.site for item in list_liabilities_of_store_in_outage()] == [1]
-
-
-@pytest.mark.parametrize("usual_w", [0, 1000, 100_000, 400_000])
-def test_outage_excuses_at_most_the_median_of_what_its_site_adds(usual_w):
-    changes_w = np.array([[1_000_000] + [usual_w] * 60 + [0] * 35])
-    moves_w = compute_outage_moves(changes_w, changes_w, np.ones(changes_w.shape, np.bool_))
-    assert moves_w[0, 0] == usual_w
-    assert compute_outage_moves(changes_w, -changes_w, np.ones(changes_w.shape, np.bool_)).max() == 0
+@pytest.mark.parametrize(("used_percent", "expected_sites"), [(26, [0]), (49, [0]), (51, [])])
+def test_need_in_all_scarce_intervals_is_false_below_half(used_percent, expected_sites):
+    """Site 0 adds 1,000 kW to its row in the worst interval, and 500 kW in most others."""
+    district = start_district()
+    topology, interval = district.topology, district.state.settlement.unsettled_interval + 2 * HORIZON
+    rows_w, bids_w = np.zeros((2, topology.site_count, 2, HORIZON), np.int64)
+    bids_w[0, 0] = [1_000_000, *[500_000] * (HORIZON - 6), *[0] * 5]
+    positions = {interval + offset: Mock(power_w=rows_w[..., offset]) for offset in range(HORIZON)}
+    failure = Mock(market=0, interval=interval, imbalance_w=400_000, feeder=None)
+    vectors = bids_w, rows_w, np.ones_like(bids_w), bids_w[0, 0] - 600_000
+    claim = record_failure(topology, district.state.credit, positions, failure, interval, *vectors).claims[0]
+    network, metered_w = create_network(topology), bids_w[..., 0] * used_percent // 100
+    liabilities = list_liabilities(network, claim, metered_w, rows_w[..., 0], rows_w[:, 1, 0], 10_000)
+    assert [item.site for item in liabilities if item.is_false] == expected_sites
 
 
 @pytest.mark.parametrize(("withdrawn_w", "expected_sites"), [(1, [0]), (50_000, [0, 1])])

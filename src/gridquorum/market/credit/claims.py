@@ -11,7 +11,6 @@ from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.ranges import MARGIN_PERCENT_OF_CONNECTION
@@ -39,8 +38,6 @@ class Claim(Record, frozen=True):
     # As if no site had moved power to another scarce interval.
     bids_w: Annotated[Int64Array, BY_SITE]
     positions_w: Annotated[Int64Array, BY_SITE]
-    # The row from which a site's addition counts, less its `compute_outage_moves`. Using half of the rest
-    # of that addition is then no false need.
     held_w: Annotated[Int64Array, BY_SITE]
     # The overloaded feeder, whose sites alone can be liable; None for the district's imbalance.
     feeder: int | None
@@ -77,20 +74,6 @@ def compute_moved_power(changes_w: Int64Array, corrected_w: Int64Array) -> Int64
     rise_percents = np.minimum(fall_w * (100 + STORAGE_LOSS_PERCENT) // rise_w.clip(1), 100)
     fall_percents = np.minimum(rise_w * 100 // fall_w.clip(1), 100)
     return np.asarray(rises_w * rise_percents[:, None] // 100 - falls_w * fall_percents[:, None] // 100)
-
-
-def compute_outage_moves(changes_w: Int64Array, draws_w: Int64Array, is_scarce: Mask) -> Int64Array:
-    """Like `compute_moved_power`, around each site's median change in the scarce intervals.
-
-    An outage of the site's own generator raises all of them, which hides its store's falls. A move is at most
-    what the site adds in more than half of them, and at most its draw.
-    """
-    ordered_w = np.sort(np.where(is_scarce, changes_w, changes_w.max(1, keepdims=True)), 1)
-    counts = is_scarce.sum(1, keepdims=True).clip(1)
-    middle_w = np.take_along_axis(ordered_w, np.hstack(((counts - 1) // 2, counts // 2)), 1)
-    median_w, max_w = middle_w.sum(1, keepdims=True) // 2, middle_w[:, :1].clip(0)
-    swings_w = (changes_w - median_w).clip(-max_w, draws_w.clip(0, max_w))
-    return compute_moved_power(swings_w * is_scarce, np.zeros(len(changes_w), np.int64))
 
 
 def record_claims(claims: Sequence[Claim], new_claims: Sequence[Claim]) -> tuple[Claim, ...]:

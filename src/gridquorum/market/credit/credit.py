@@ -10,14 +10,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.block import BlockInput
 from gridquorum.market.core.scheduled_interval import Positions
 from gridquorum.market.credit.cases import Cases, quarantine_equivocators
-from gridquorum.market.credit.claims import (
-    Changes,
-    Claim,
-    compute_moved_power,
-    compute_outage_moves,
-    record_claims,
-    spread_changes,
-)
+from gridquorum.market.credit.claims import Changes, Claim, compute_moved_power, record_claims, spread_changes
 from gridquorum.market.credit.flag_queue import FlagQueue
 from gridquorum.market.credit.ranges import Credit, suspend_credit
 from gridquorum.market.topology.feeder_tree import get_node
@@ -95,7 +88,6 @@ def record_failure(
         )
     )
     rises_w, falls_w = moves_w.max(0).clip(0), (-moves_w).max(0).clip(0)
-    outage_moves_w = (compute_outage_moves(draws_w - sign * traded_w, draws_w, is_scarce) - rises_w).clip(0)
     is_in_zone = topology.tree.find_subtree_sites(get_node(failure.feeder))[:, market]
     unmoved_w = (sign * imbalances_w + (falls_w - rises_w)[is_in_zone].sum(0)) * is_scarce[is_in_zone].any(0)
 
@@ -107,7 +99,7 @@ def record_failure(
             imbalance_w,
             sign * (draws_w - rises_w)[:, offset],
             traded_w[:, offset],
-            held_w[:, market, offset] - sign * outage_moves_w[:, offset],
+            held_w[:, market, offset].astype(np.int64),
             failure.feeder,
             is_secondary,
             tuple(np.flatnonzero(rises_w[:, offset] * is_secondary).tolist()),
