@@ -8,17 +8,12 @@
 
 **Options.** A correction amends the interval's rows, so it needs a baseline where there are none.
 
-| Baseline | Why, or why not |
+| Baseline | Why not |
 | --- | --- |
 | Rows of 0 | Every site would buy its whole load at the correction's price. |
 | The next interval's rows | A plant that is idle under local control would buy back supply that it has never sold. |
-| The metered mean so far | Built. It is scaled down to the limits, or the grid connection would pay for the relief. |
+| The metered mean so far | Built in 7aefb570 and 55062d77, and reverted because it [moved money between sites](bug-late-meter-gets-false-baseline.md). |
 
-**Fix.** `transition/baseline_rows.py` derives the baseline after each block's readings, and counts the interval's drift against it. It books both only if a solve is then due, so a quiet interval keeps its bill.
-No schedule shows that trade, so a statement could not recompute it at first. The bill now states it.
+**Still open.** A missed solve is less harmful than a wrong bill. A fix must separate the rows that a correction starts from, which are needed at once, from the trade that is billed, which can wait for all readings.
 
-**Cost.** Until then, each block with readings counts all of the interval's spans again. A change of local set-points counts as drift too. A corrected interval still has no fees, so relief that a site does not deliver is only traded back.
-
-**Still open.** There is no baseline while the next interval has no schedule either, since a correction has no schedule to amend.
-
-**Tests.** `tests/market/test_unplanned_intervals.py`. Its last test is an expected failure.
+**Test.** `test_step_beyond_the_grid_limit_starts_a_solve_within_60_s` in `tests/market/test_late_solves.py`, an expected failure.
