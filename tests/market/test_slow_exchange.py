@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from gridquorum import market
 from gridquorum.market.exchange.convexity import derive_answers
 from gridquorum.market.exchange.response_model import ResponseModel
+from gridquorum.market.solve import slow_exchange
 from gridquorum.market.solve.slow_state import SlowMode
 from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.payloads import Bid
@@ -130,6 +131,21 @@ def test_site_that_misses_a_round_of_an_early_plan_stands_too():
     assert market.get_request(first, late_site) and later
     assert not any(market.get_request(state, late_site) for state in later)
     assert all(plan.rounds.all() for plan, _ in list_plans(states))
+
+
+def test_price_steps_do_not_rely_on_the_secants_of_a_modelled_site(monkeypatch):
+    """The prices would otherwise diverge against the model, which lacks the site's resistances."""
+    district, site, *_ = run_roll.__wrapped__("energy_centre", 2100)
+    open_round, has_history = slow_exchange.open_round, []
+
+    def record_history(search, is_full=False, standing_sites=None):
+        if is_full:
+            has_history.append(search.get_evaluation().input.history.keys[site].any())
+        return open_round(search, is_full, standing_sites)
+
+    monkeypatch.setattr(slow_exchange, "open_round", record_history)
+    district.run_until(2 * ROLL_MINUTE + 1)
+    assert has_history and not any(has_history)
 
 
 def test_lost_request_is_repeated():

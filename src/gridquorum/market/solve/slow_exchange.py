@@ -276,11 +276,18 @@ def _open_round(solve: Solve, model: ResponseModel, mode: SlowMode) -> Solve:
         solve = renew_requests(solve, open_round(solve.search, standing_sites=sites))
     else:
         # The table keeps the signed answers, which predictions may have replaced in the search.
-        bids = solve.include_all_rows().bids
-        solve = replace(renew_requests(solve, open_round(solve.search, is_full=True)), bids=bids)
+        bids, search = solve.include_all_rows().bids, _discard_secants(solve.search, sites)
+        solve = replace(renew_requests(solve, open_round(search, is_full=True)), bids=bids)
     slow = replace(slow, mode=mode, first_round=first_round, busy_sites=())
     solve = replace(solve, slow=slow, round=round_number)
     return solve if mode == SlowMode.ASKED else _skip_sites(solve, sites)
+
+
+def _discard_secants(search: Search, sites: Int64Array) -> Search:
+    """Their model responds to the changes that `exchange/secants.py` expects `sites` to ignore."""
+    evaluation = search.get_evaluation()
+    history = evaluation.input.history.discard(np.isin(np.arange(search.site_count), sites))
+    return replace(search, evaluation=replace(evaluation, input=replace(evaluation.input, history=history)))
 
 
 def _list_standing_sites(solve: Solve, model: ResponseModel) -> Int64Array:
