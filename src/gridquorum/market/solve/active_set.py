@@ -12,7 +12,7 @@
    the prices have settled and the standing answers pass.
 4. In a long search, a set with less than half of the steps has failed to move the prices, so all are asked.
 
-journal/active-set-per-round.md has the evidence for the constants.
+journal/active-set-per-round.md and journal/secants.md have the evidence for the constants.
 """
 
 from math import isqrt
