@@ -32,6 +32,9 @@ These are `benchmarks.slow_sites --congested` in simulated time, with 400 sites 
 | Detached sites | 3.2 / 24.8 s | 11 of 17 |
 | With one push at a time in closing | 2.8 / 6.9 s | 12 of 16 |
 
+Seeds 41 to 48 were not used for tuning. At commit c05dabc7 their 32 triggers took 2.7 s in the median and 12.5 s at most, and 22 had a certified plan within 30 s. So the median meets its target of 3 s, while the slowest misses 8 s and the share misses 90%.
+The five solves of over 8 s had 101 to 164 ordinary rounds.
+
 With `--site-faults late-site --sites 40` and seeds 41 to 48, a certified plan takes 1.3 s in the median and 2.6 s at most, against 1.0 and 1.6 s without that site. On real processes, the outage beside a kiosk that is 1.8 s late takes 2.6 s instead of 36 to 62 s.
 
 **Closing with late sites.** The slowest solves then had no slow site in them, but took 200 to 340 rounds beside a tenth on 4G. Closing timed out again and again. Each push starts from the site's last bid, so five pushes under way were five chains that overwrote each other.
@@ -61,6 +64,9 @@ None of these had a violation. One version also repeated the pushes of sites who
 ## Silent sites
 They, and not the slow ones, keep plans provisional. At 400 congested sites, the first roll of each of four seeds had a silent denier, and rightly: its feeder's price went from 0.29 to 0.52, or from 0.17 to 2.15, while it had 58 to 334 kW of room.
 A denier with over 1/512 of the widths used to deny at any prices for two hours. It is now tested against the prices before its first denial, so it stops once they return. In those seeds they did not.
+
+Of the ten triggers of seeds 41 to 48 without a certificate, at least eight are in two districts with a silent denier. In one of those, a site that replays its first bid denies too.
+A prototype stopped counting a site that is not wide once a repeat had awaited it in vain. It certified 25 of 32 instead of 22, since the replaying site still denies. It weakens the certificate, and was not committed.
 
 ## What failed
 The first four rows have 60 congested sites with three that are 0.5 to 6 s late, an outage, and eight seeds. Their figure is the time spent solving. All but the third predate a fix of the first renewal's reference.
