@@ -3,13 +3,12 @@
 import numpy as np
 import pytest
 
-from gridquorum.market.core.arrays import SiteRows, copy_array, find_rows
+from gridquorum.market.core.arrays import SiteRows, copy_array, find_highest, find_rows
 from gridquorum.market.core.dot_product import multiply_exactly
 from gridquorum.market.credit.ranges import measure_range
 from gridquorum.market.exchange.answer_layers import AnswerLayer, gather_answers
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.weights import _THRESHOLDS, OCTAVE, _compute_logarithm
-from gridquorum.market.solve.active_set import _find_highest
 from gridquorum.protocol.units import VECTOR_SHAPE
 
 
@@ -32,7 +31,7 @@ def test_logarithm_is_exact_around_each_threshold():
 def test_highest_scores_are_those_of_a_stable_sort(count):
     scores = np.random.default_rng(count).integers(0, 6, 40)
     expected = sorted(np.argsort(-scores, kind="stable")[:count])
-    assert np.flatnonzero(_find_highest(scores, count)).tolist() == expected
+    assert np.flatnonzero(find_highest(scores, count)).tolist() == expected
 
 
 def test_sites_without_a_row_are_marked():
