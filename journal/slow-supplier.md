@@ -19,6 +19,24 @@ The simulated fault delays each bid, so it is latency, as is a slow link: the cl
 Between two answers, the other sites converge against a quadratic model of the slow one (`exchange/response_model.py`), which is then asked at the prices that they have found (`solve/slow_exchange.py`). It has one request at a time, which suits both kinds of slow site.
 A late bid ends the round that repeats its request. After two answers, the others balance around the signed bid for a provisional plan.
 
+## Results
+
+The table has the seconds from a roll or drift until a schedule, and until a certified one. Each district also has a tenth of its sites on 4G, and restarting agents. The first four rows are in simulated time, with 40 sites and the eight seeds on which I tuned. The runs before ended earlier, so they have no maximum until a certificate.
+
+| The supplier | Before: schedule, p50 / maximum | Certified, p50 | After: schedule, p50 / maximum | Certified, p50 / p90 / maximum |
+| --- | --- | --- | --- | --- |
+| On a link of 0.7 s | 15.9 / 26.0 | 16.5 | 6.2 / 9.2 | 10.4 / 23.8 / 40.8 |
+| On a link of 2 s | 20.7 / 26.8 | 92 | 5.3 / 13.6 | 18.4 / 39.6 / 86.5 |
+| Computes for 2 s | 22.9 / 28.6 | 117 | 6.5 / 9.2 | 21.7 / 38.1 / 65.3 |
+| On a link of 4 s | 22.9 / 27.6 | 256 | 9.3 / 10.2 | 33.1 / 67.7 / 176.9 |
+| 2 s, 400 sites, simulated time, new seeds 24 to 26, nine triggers | | | 5.7 / 6.0 | 20.2 / 29.0 / 29.0 |
+| 2 s, 400 sites, 31 real validators on 32 cores, new seed 33, three triggers | | | 9.9 / 11.4 | 23.5 / 23.8 / 23.8 |
+
+The last row is `benchmarks.resolve --site-faults slow-supplier --minutes 11`, whose seven schedules passed the central check. It was measured before [a divergence](bugs/bug-secants-diverge-against-model.md) was fixed. Runs of seeds 6 and 32 passed their limit of 170 s on a contended host, and left no figures.
+In the run of seed 33, rounds that awaited the supplier alone took 63% of the time, and those with sites on 4G 24%.
+
+**What stands in the way of 8 s.** The roll took 6.8 s there, and the two drift solves 9.9 and 11.4 s. I have no trace of those two. Their rounds take 130 ms instead of the simulated 55 to 100, they meet restarting agents, and a revision for further drift begins the count of two answers again.
+
 ## The model
 
 These are the means of the answers until tests 1 to 3 pass, in a floating-point prototype with 48 warm solves of eight generated districts of 20 to 60 sites. A solve counts at most 30. Eight follow an outage, which needs about three times the answers of a roll.
