@@ -73,6 +73,7 @@ Without loss and at 20 Mbit/s, the model's round went from 202 to 209 ms. The mo
 The earlier 57 s were measured before the last changes of 0.4.0. The second row includes other changes of the same day, among them the shorter wait for the last minor sites. A validator sends 5% more bytes and uses about 4% more CPU time.
 In the model, the second solve of `python -m tests.simulator.timing --modes pause --latency-ms 10 --loss-percent 2 --seeds 0:9` has rounds of 282 to 299 ms, against 331 to 340 ms in four seeds before. The limit is 300 ms, so that margin is thin.
 Such a solve has about 15 rounds, all with the full window, and its publication adds about 25 ms to each.
+After further changes seed 0 took 305 ms, and four seeds 295 ms on average. A standby of a bare quorum therefore sends a binding row after half a round trip, instead of an allowance. That saved 0 to 190 ms of a solve, and those seeds take 274 to 290 ms.
 
 ## Wrong guesses
 

@@ -419,9 +419,8 @@ class Node:
         now_ms = self._clock.get_monotonic_ms()
         self._follow_roster()
         if blocks:
-            self.clients.announce(
-                blocks, finalization, self._find_absent_relays(), now_ms, self.pacemaker.peak_allowance_ms
-            )
+            standby_delay_ms = self._get_standby_delay_ms()
+            self.clients.announce(blocks, finalization, self._find_absent_relays(), now_ms, standby_delay_ms)
             if self.offloader:
                 late_relays = self._late_relays.find_late_relays(finalization.statement.view)
                 self.clients.serve_late_relays_sites(blocks[-1], finalization, late_relays)
@@ -446,6 +445,13 @@ class Node:
             self.proposer.record_block(context)
             self.recovery.record_block(executed.block, finalization)
         self.dissemination.open_round(market.get_open_round(self.chain.tip.state), now_ms)
+
+    def _get_standby_delay_ms(self) -> float:
+        """In a bare quorum a binding row's second copy leaves before a lost first one is retransmitted."""
+        schedule, delay_ms = self.chain.tip.header.outcome.schedule, self.pacemaker.peak_allowance_ms
+        if schedule is None or schedule.binding_interval is None:
+            return delay_ms
+        return min(delay_ms, max(self.pacemaker.repair_delay_ms, self.peers.max_busy_ms))
 
     def _follow_roster(self) -> None:
         if self.roster is self.chain.tip.state.roster:
