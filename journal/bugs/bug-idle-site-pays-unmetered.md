@@ -10,7 +10,9 @@
 
 **Test:** `tests/final_run/test_unconfirmed_energy.py`.
 
-**Second fix:** A register that updates less often than each interval is always interpolated, and so always paid. An interval is now excused if the valid readings around it are at most one sample age and two intervals apart.
-Excusing every interpolated interval of such a meter would have made a day's silence free.
+**Cost:** None measured. A register that updates less often than each interval is still interpolated, and pays `unmetered`, since it does not show when the energy flowed.
 
-**Cost:** Such a site can draw in a priced interval and idle in the next without paying, since an honest one has the same readings. The district decides that when it approves the card.
+**Reverted attempt:** An interval was excused if the valid readings around it were at most one sample age and two intervals apart. The money tester's depot, with a card of 3,600 s, then drew 200 kW beyond its row in three priced intervals, withheld five readings, and gained 119.90 from its neighbour.
+The open bug overcharges the site that chose the card, and the attempt charged the others. Untried: charging the price on the energy beyond the row that the enclosing readings allow.
+
+**Expected failure.** `test_site_that_sends_every_reading_is_not_unmetered` in `tests/final_run/test_unconfirmed_energy.py`.

@@ -133,8 +133,7 @@ def compute_limit_amounts(
         np.int64,
     ).T
     connections = _list_connections(members, site, [item.bill.interval for item in intervals])
-    is_slow = np.zeros(len(indexes), np.bool_) if own.is_slow is None else own.is_slow[indexes, ELECTRICITY]
-    is_unmetered = find_unmetered_sites(qualities, connections[:, 2], is_slow)
+    is_unmetered = find_unmetered_sites(qualities, connections[:, 2])
     if own.is_lost is not None:
         ends_ms = (
             item.end_ms for item in day.bill.meters if item.start_ms == members.metering_starts_ms.get(site)

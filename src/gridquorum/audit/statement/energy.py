@@ -43,7 +43,6 @@ class DayEnergy(NamedTuple):
     anchors: dict[int, tuple[Anchor, ...]]
     # By interval and market, as in Series. None without a member's meter.
     is_lost: Mask | None = None
-    is_slow: Mask | None = None
 
 
 class EnergyMeter:
@@ -129,7 +128,6 @@ class EnergyMeter:
             np.maximum(weights_wh, qualities.any(0)),
             {} if is_ambiguous else dict(known_anchors),
             series.is_lost[0].T,
-            series.is_slow[0].T,
         )
 
     def _measure(

@@ -18,10 +18,9 @@ from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 # The columns of a channel: its valid samples, the time for which it is estimated, and the past's prior.
 FIRST_SAMPLE, END_SAMPLE, START_MS, END_MS, PAST_WH = range(5)
 CHANNEL_SIZE: Final = PAST_WH + 2
-# The columns of a point: both registers, the time to the nearest sample, whether samples enclose it, and
-# the time between those.
-VALUES_WH, DISTANCE_MS, IS_ENCLOSED, GAP_MS = 0, 2, 3, 4
-POINT_SIZE: Final = 5
+# The columns of a point: both registers, the time to the nearest sample, and whether samples enclose it.
+VALUES_WH, DISTANCE_MS, IS_ENCLOSED = 0, 2, 3
+POINT_SIZE: Final = 4
 
 _DIGIT_BITS: Final = 20
 _DIGIT_COUNT: Final = 3
@@ -77,8 +76,6 @@ def _write_point(
     for index in range(max(later - 1, 0), min(later + 1, len(samples))):
         point[DISTANCE_MS] = min(point[DISTANCE_MS], abs(samples[index, TIME_MS] - time_ms))
     point[IS_ENCLOSED] = 0 < later < len(samples)
-    if point[IS_ENCLOSED]:
-        point[GAP_MS] = samples[later, TIME_MS] - samples[later - 1, TIME_MS]
     for register in range(2):
         if len(samples) == 0:
             point[VALUES_WH + register] = _sum_prior_wh(channel, sums_wh, register, time_ms)

@@ -8,7 +8,6 @@ from gridquorum.market.metering.anchors import advance_anchors
 from gridquorum.market.metering.installations import Anchors, Installations
 from gridquorum.market.metering.interpolation import (
     DISTANCE_MS,
-    GAP_MS,
     IS_ENCLOSED,
     VALUES_WH,
     interpolate_registers,
@@ -61,7 +60,7 @@ def measure_installations(
     # The slack of a time that had no opening registers, or whose meter is removed, is spent.
     is_evidence = samples.has_opening & (samples.ends_ms > 0)
     return Measurement(
-        _create_series(samples, points[:, :, 1:], limits_wh, installations.max_sample_ages_ms),
+        _create_series(samples, points[:, :, 1:], limits_wh),
         new_anchors,
         late_wh,
         anchors.price_sums // anchors.price_counts.clip(1),
@@ -101,9 +100,7 @@ def _interpolate_samples(samples: ValidSamples, anchors: Anchors, priors_wh: Int
     return points.reshape(*samples.counts.shape, *points.shape[1:])
 
 
-def _create_series(
-    samples: ValidSamples, points: Int64Array, limits_wh: Int64Array, ages_ms: Int64Array
-) -> Series:
+def _create_series(samples: ValidSamples, points: Int64Array, limits_wh: Int64Array) -> Series:
     """`points` has one for each boundary."""
     boundaries_ms = INTERVAL_MS * np.arange(points.shape[2])
     installed_ms = np.diff(boundaries_ms.clip(samples.starts_ms[..., None], samples.ends_ms[..., None]))
@@ -113,9 +110,6 @@ def _create_series(
     is_outside = is_far & (points[..., IS_ENCLOSED] == 0)
     is_estimated = is_outside[..., :-1] | is_outside[..., 1:]
     quality = (Quality.MEASURED + (is_far[..., :-1] | is_far[..., 1:]) + is_estimated) * is_present
-    # The repeats of one sample age are dropped, and a page may lack an interval at either end of them.
-    max_gaps_ms = (ages_ms + 2 * INTERVAL_MS)[..., None] * (ages_ms > INTERVAL_MS)[..., None]
-    is_missed = is_outside | (is_far & (points[..., GAP_MS] > max_gaps_ms))
     is_last = is_present & (boundaries_ms[1:] >= samples.ends_ms[..., None])
     # Without opening registers, the time before the first reading stays estimated.
     is_lost = (
@@ -146,5 +140,4 @@ def _create_series(
         slack_below_wh=slack_wh[BELOW],
         offset_wh=samples.offsets_wh,
         extrapolated_ms=np.minimum(outside_ms[..., :-1] + outside_ms[..., 1:], installed_ms),
-        is_slow=(quality == Quality.INTERPOLATED) & ~(is_missed[..., :-1] | is_missed[..., 1:]),
     )

@@ -13,11 +13,10 @@ from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 # The rows of a slack.
 ABOVE, BELOW = range(2)
 _FIELD_COUNT: Final = 6
-# The low bits of a code are the quality and one for each mask. Then follow `extrapolated_ms` and `is_slow`.
+# The low bits of a code are the quality, each further one is a mask, and the rest is `extrapolated_ms`.
 _QUALITY_BITS: Final = 3
 _MASKS: Final = slice(3, 9)
 _TIME_SHIFT: Final = _QUALITY_BITS + _MASKS.stop - _MASKS.start
-_SLOW_SHIFT: Final = _TIME_SHIFT + 32
 
 
 class Series(NamedTuple):
@@ -44,8 +43,6 @@ class Series(NamedTuple):
     offset_wh: Int64Array
     # The time before the first valid reading and after the last, in which the row stands in for them.
     extrapolated_ms: Int64Array
-    # Whether it is interpolated only because the register updates less often than each interval.
-    is_slow: Mask
 
     @property
     def slack_wh(self) -> Int64Array:
@@ -77,7 +74,7 @@ def pack_series(meters: Int64Array, series: Series) -> SeriesChunk:
     fields = (
         series.net_wh,
         counterflow_wh,
-        codes + (series.extrapolated_ms << _TIME_SHIFT) + series.is_slow * (1 << _SLOW_SHIFT),
+        codes + (series.extrapolated_ms << _TIME_SHIFT),
         series.slack_above_wh,
         series.slack_below_wh,
         series.offset_wh,
@@ -112,7 +109,6 @@ def _create_series(fields: Int64Array) -> Series:
     masks = ((codes & 1 << _QUALITY_BITS + index) > 0 for index in range(_MASKS.stop - _MASKS.start))
     gross_wh = np.abs(net_wh) + counterflow_wh
     quality = codes & (1 << _QUALITY_BITS) - 1
-    extrapolated_ms, is_slow = (codes & (1 << _SLOW_SHIFT) - 1) >> _TIME_SHIFT, codes >> _SLOW_SHIFT > 0
     return Series._make(
-        (net_wh, gross_wh, quality, *masks, above_wh, below_wh, offset_wh, extrapolated_ms, is_slow)
+        (net_wh, gross_wh, quality, *masks, above_wh, below_wh, offset_wh, codes >> _TIME_SHIFT)
     )

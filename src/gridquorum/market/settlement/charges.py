@@ -145,9 +145,7 @@ def charge_shared_limit(
         interval, terms.limit.contract, price, terms.overrun_price_micros_per_kwh, flow_w, deviations_w
     )
     connections = read_rows(terms.limit.connections, np.arange(network.site_count))
-    is_unmetered = find_unmetered_sites(
-        energy.quality[sites, ELECTRICITY], connections[:, 2], energy.is_slow[sites, ELECTRICITY]
-    )
+    is_unmetered = find_unmetered_sites(energy.quality[sites, ELECTRICITY], connections[:, 2])
     has_joined = installations.find_joined_sites(network.site_count, interval * INTERVAL_MS)
     is_unmetered &= ~find_unbilled_joiners(
         has_joined, energy.is_lost[sites, ELECTRICITY], position.power_w[:, ELECTRICITY]

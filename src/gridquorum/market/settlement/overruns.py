@@ -35,13 +35,9 @@ def charge_overruns(deviations_w: Int64Array, prices: Int64Array | int) -> Int64
     return compute_values(deviations_w, prices).clip(0)
 
 
-def find_unmetered_sites(qualities: Int64Array, nodes: Int64Array, is_slow: Mask) -> Mask:
-    """Return where a site lacks readings of its electricity. A feeder's check meter shows that of its sites.
-
-    `is_slow` is as in Series. The district has approved such a meter's card.
-    """
-    is_unmeasured = np.isin(qualities, (Quality.INTERPOLATED, Quality.ESTIMATED)) & ~is_slow
-    return np.asarray(is_unmeasured & (nodes == ROOT))
+def find_unmetered_sites(qualities: Int64Array, nodes: Int64Array) -> Mask:
+    """Return where no meter shows a site's electricity. A feeder's check meter shows that of its sites."""
+    return np.asarray(np.isin(qualities, (Quality.INTERPOLATED, Quality.ESTIMATED)) & (nodes == ROOT))
 
 
 def find_unbilled_joiners(has_joined: Mask, is_lost: Mask, rows_w: Int64Array) -> Mask:
