@@ -6,5 +6,6 @@
 - **Fix.** The new installation starts at the record's time if the old meter has counted nothing since and its closing registers are known. Those refund any estimate, so nothing is billed twice. The new meter's energy in final days is late energy, as a backdated joiner's is. Without opening registers, its first reading stands in for them.
 - **Tests.** `test_exchange_that_names_a_final_day_bills_the_new_meters_energy_once`. `open_days.install_meter` now accepts a final day without opening registers, so the test of that refusal covers only `remove_meter`.
 - **Cost and limits.** The old installation is stored as ending with the final days, so it overlaps its successor. Without opening registers, the time up to the first reading is not billed if it is final. That is read from the code.
-- **After a ruling.** If a ruling had charged the gap before the record, the site paid twice, and its neighbours got the refund. The final runs now remember each restitution for 70 days, and late energy from before it refunds that first, up to its amount (`restitution_refunds.py`).
-  The late energy has no times, so its part before the ruling is taken by the number of intervals. An uneven load can therefore leave a part of the refund to the balance's pool, or take too much from it. Test: `test_backdated_exchange_refunds_the_restitution_for_its_energy`.
+- **Still open.** If a ruling has charged the gap before the record, the liable site pays twice, and an adjustment has to return that. Expected failure: `test_backdated_exchange_refunds_the_restitution_for_its_energy`.
+- **Reverted attempt.** The final runs remembered each restitution for 70 days, and the balance's late energy from before the ruling refunded it first. The money tester, a model, then backdated a neighbour's join to before a theft. That refunded 62.49 of the thief's 109.21, so the theft paid.
+  A first interval for each restitution would not suffice: a restitution also excludes the balance's steady error, and late energy can be part of that.

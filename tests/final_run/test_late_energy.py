@@ -44,6 +44,7 @@ def settle_days(district, readings, rulings=(), ruling_index=1):
     return ledger
 
 
+@mark_known_bug("journal/bugs/bug-exchange-signed-after-final-day.md")
 @pytest.mark.parametrize("liable_site", [0, 2])
 @pytest.mark.parametrize("ruling_index", [70, HORIZON - 1])
 def test_backdated_exchange_refunds_the_restitution_for_its_energy(ruling_index, liable_site):

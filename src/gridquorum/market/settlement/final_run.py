@@ -45,9 +45,8 @@ from gridquorum.market.settlement.exposure import (
 )
 from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
-from gridquorum.market.settlement.late_refunds import count_late_intervals, move_late_refunds
+from gridquorum.market.settlement.late_refunds import move_late_refunds
 from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, share_pools, sum_postings
-from gridquorum.market.settlement.restitution_refunds import record_restitutions, refund_restitutions
 from gridquorum.market.settlement.shown_ranges import ShownRanges, measure_shown_ranges
 from gridquorum.market.settlement.suspense import (
     SuspenseAccounts,
@@ -211,13 +210,7 @@ def _charge_intervals(
         if index == 0:
             # Late energy was part of its balance's gap in the days of its estimate, so it returns there.
             late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
-            counts = count_late_intervals(day, run.opening_anchors)
-            suspense, refunds_micros, refunds = refund_restitutions(
-                network, suspense, interval, late_micros, counts
-            )
-            late_gaps_micros = sum_residuals(network, late_micros) + refunds_micros
-            values = values._replace(gaps_micros=values.gaps_micros + late_gaps_micros)
-            postings.append(refunds)
+            values = values._replace(gaps_micros=values.gaps_micros + sum_residuals(network, late_micros))
             postings += (Posting(LineKind.CORRECTION, *item) for item in enumerate(late_micros[sites].T))
             utility = record_late_flows(
                 network, utility, interval, day.late.energy_wh[:, ELECTRICITY], late_micros[:, ELECTRICITY]
@@ -251,7 +244,7 @@ def _charge_intervals(
             *limit_postings,
         )
         suspense, rent_micros, losses_micros = (
-            record_restitutions(gaps.accounts, interval, due_rulings, gaps.postings),
+            gaps.accounts,
             rent_micros + charges.rent_micros + sum_postings(limit_postings),
             losses_micros + gaps.losses_micros,
         )

@@ -34,8 +34,8 @@ def move_late_refunds(
     """`anchors` and `suspense` are those of the day's start. `weights_wh` is by site and market."""
     network, end_interval = day.network, day.window.first_interval
     late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices).astype(object)
-    counts, moved_micros = count_late_intervals(day, anchors), np.zeros(network.site_count, np.int64)
-    is_pooled = _find_pooled_nodes(day, suspense, end_interval - int(counts.max()))
+    counts, moved_micros = _count_late_intervals(day, anchors), np.zeros(network.site_count, np.int64)
+    is_pooled = _find_pooled_nodes(day, suspense)
     for span in spans:
         first_intervals = np.maximum(end_interval - counts, span.first_interval)
         overlap_counts = (span.end_interval - first_intervals).clip(0)
@@ -54,7 +54,7 @@ def move_late_refunds(
     return Posting(LineKind.FEEDER_LOSS, None, moved_micros)
 
 
-def count_late_intervals(day: DayValidation, anchors: Anchors) -> Int64Array:
+def _count_late_intervals(day: DayValidation, anchors: Anchors) -> Int64Array:
     """Return by meter and market the number of final intervals that its late energy belongs to."""
     owners, counts = day.installations.get_meters(day.network.site_count), 0 * day.late.energy_wh
     rows = np.flatnonzero(day.installations.starts_ms < day.window.start_ms)
@@ -62,11 +62,10 @@ def count_late_intervals(day: DayValidation, anchors: Anchors) -> Int64Array:
     return np.asarray(counts * (day.late.energy_wh != 0))
 
 
-def _find_pooled_nodes(day: DayValidation, suspense: SuspenseAccounts, first_interval: int) -> Mask:
+def _find_pooled_nodes(day: DayValidation, suspense: SuspenseAccounts) -> Mask:
     """Return by node whether its pool has the late energy, and not its suspense account or a ruling."""
     is_held = day.is_in_doubt[:, 0] | suspense.get_balances(day.network.node_count).any(1)
     is_held[[ruling.node for ruling in suspense.carried_rulings]] = True
-    is_held[[item.node for item in suspense.restitutions if item.interval >= first_interval]] = True
     return np.asarray(~is_held)
 
 

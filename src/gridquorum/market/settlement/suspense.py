@@ -31,15 +31,6 @@ from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 
-class Restitution(Record, frozen=True):
-    """What `site` has paid for the gap of `node` up to `interval`, less its refunds."""
-
-    node: int
-    site: int
-    interval: int
-    amount_micros: int
-
-
 class SuspenseAccounts(Record, frozen=True):
     # By node and market: what each has paid for its gap.
     balances_micros: Int64Array = field(default_factory=lambda: np.zeros((0, MARKET_COUNT), np.int64))
@@ -48,8 +39,6 @@ class SuspenseAccounts(Record, frozen=True):
     weights_wh: Int64Array | None = None
     # At most one for each node, or one for each of its liable sites.
     carried_rulings: tuple[GapRuling, ...] = ()
-    # Those that late energy can still refund; see `restitution_refunds.py`.
-    restitutions: tuple[Restitution, ...] = ()
 
     def get_balances(self, node_count: int) -> Int64Array:
         return np.pad(self.balances_micros, ((0, node_count - len(self.balances_micros)), (0, 0)))

@@ -77,7 +77,7 @@ def _migrate_clearing(old: layout_4.Clearing) -> Clearing:
 
 
 def _migrate_suspense(old: layout_4.SuspenseAccounts) -> SuspenseAccounts:
-    return copy_record(old, SuspenseAccounts, carried_rulings=(), restitutions=())
+    return copy_record(old, SuspenseAccounts, carried_rulings=())
 
 
 def _migrate_validation(old: layout_4.DayValidation) -> DayValidation:
