@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from gridquorum.market.credit.cases import Case, Cases, Resolution
-from gridquorum.market.settlement.interval_terms import GapRuling, list_gap_rulings, list_waiting_resolutions
+from gridquorum.market.settlement.interval_terms import GapRuling, list_gap_rulings
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.outcome import Clearance, Flag
@@ -19,19 +19,14 @@ def create_resolution(site, rule, verdict, liable_site=None, feeder=0, clearance
     return Resolution(Flag(site, rule, feeder=feeder, clearance=clearance), ruling)
 
 
-def create_cases(resolved, unresolved):
-    open_cases = {number: Case(item.flag, {}, {}) for number, item in enumerate(unresolved)}
-    return Cases(open_cases, {}, resolutions=tuple(resolved))
-
-
 def list_rulings(resolved, unresolved):
-    return list_gap_rulings(create_cases(resolved, unresolved))
+    open_cases = {number: Case(item.flag, {}, {}) for number, item in enumerate(unresolved)}
+    return list_gap_rulings(Cases(open_cases, {}, resolutions=tuple(resolved)))
 
 
 def list_first_rulings(first, second):
     """Return those that decide the gap, if `second` are ruled in a later interval than `first`."""
-    cases = create_cases(first, second)
-    return list_gap_rulings(cases) or list_rulings((*list_waiting_resolutions(cases), *second), ())
+    return list_rulings(first, second) or list_rulings(second, ())
 
 
 DISMISSAL = create_resolution(1, "meter_equivocation", Verdict.DISMISSED)
@@ -48,11 +43,10 @@ def test_thief_pays_for_the_gap_in_any_order_of_the_rulings(rule, others):
             assert list_first_rulings(order[:count], order[count:]) == [GapRuling(1, Verdict.SITE_LIABLE, 0)]
 
 
-def test_all_liable_sites_share_a_gap_without_a_case_in_any_order_of_the_rulings():
+def test_all_liable_sites_share_a_gap_without_a_case_in_any_order_within_one_interval():
     theft = create_resolution(0, "meter_rollback", Verdict.SITE_LIABLE, 0)
     for order in permutations((theft, DISMISSAL, OTHER_OFFENCE)):
-        for count in range(len(order) + 1):
-            assert {item.liable_site for item in list_first_rulings(order[:count], order[count:])} == {0, 2}
+        assert {item.liable_site for item in list_rulings(order, ())} == {0, 2}
 
 
 def test_dismissal_waits_for_no_silent_meter_and_no_other_feeder():

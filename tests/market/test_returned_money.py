@@ -19,6 +19,7 @@ from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_clearing import COLLATERAL_MICROS, DAILY, SIX_DAYS, ClearedDistrict
 from tests.market.test_reconciliation import vote
@@ -130,8 +131,8 @@ def test_restitution_excludes_the_energy_that_late_readings_bill(seed):
     check_money_is_conserved(district)
 
 
-@pytest.mark.parametrize("verdict", [Verdict.SITE_LIABLE, Verdict.DISMISSED])
-def test_liable_site_awaits_the_other_meters_case_and_pays_its_penalty_once(verdict):
+def create_district_with_first_ruling():
+    """Sites 0 and 1 have a meter's case each, and hide the same energy. Site 0 has been ruled liable."""
     district = create_district([2000, 2000, 400])
     district.run(2)
     for site, sequence in product((0, 1), (0, 1)):
@@ -142,17 +143,24 @@ def test_liable_site_awaits_the_other_meters_case_and_pays_its_penalty_once(verd
     district.run(4, lost_meters=(0, 1))
     assert vote(district, Ruling(district.height, 1, Verdict.SITE_LIABLE, 0, 0), range(3)) == []
     district.run(2, lost_meters=(0, 1))
-    penalty_micros = district.sum_lines(0, LineKind.PENALTY)
-    assert penalty_micros > 0 == district.sum_lines(0, LineKind.RESTITUTION)
-    assert district.state.settlement.clearing.blocked_micros[0] > 0
-    liable_site = 1 if verdict == Verdict.SITE_LIABLE else None
-    assert vote(district, Ruling(district.height, 2, verdict, liable_site, 0), range(3)) == []
-    district.run(1, lost_meters=(0, 1))
-    first_micros, second_micros = (district.sum_lines(site, LineKind.RESTITUTION) for site in (0, 1))
-    assert first_micros > 0 and second_micros == pytest.approx(first_micros * bool(liable_site), rel=0.01)
-    assert district.sum_lines(0, LineKind.PENALTY) == penalty_micros
+    return district
+
+
+def test_restitution_awaits_no_other_meters_case():
+    """A later gap, or a later case for it, must not change what the liable site pays."""
+    district = create_district_with_first_ruling()
+    assert district.sum_lines(0, LineKind.RESTITUTION) > 0
     assert not district.state.credit.cases.resolutions
     check_money_is_conserved(district)
+
+
+@mark_known_bug("journal/bugs/bug-ruling-empties-other-case.md")
+def test_sites_that_are_ruled_liable_in_different_intervals_share_the_gap():
+    district = create_district_with_first_ruling()
+    assert vote(district, Ruling(district.height, 2, Verdict.SITE_LIABLE, 1, 0), range(3)) == []
+    district.run(1, lost_meters=(0, 1))
+    first_micros, second_micros = (district.sum_lines(site, LineKind.RESTITUTION) for site in (0, 1))
+    assert first_micros > 0 and second_micros == pytest.approx(first_micros, rel=0.01)
 
 
 def test_wrong_receipt_is_reversed_although_its_site_has_debts():

@@ -32,7 +32,7 @@ class Case(Record, frozen=True):
 
 
 class Resolution(Record, frozen=True):
-    """A ruling that the next provisional run adds to its interval's terms, unless it awaits another case."""
+    """A ruling that the next provisional run adds to its interval's terms."""
 
     flag: Flag
     ruling: Ruling

@@ -23,7 +23,6 @@ from gridquorum.market.settlement.interval_terms import (
     freeze_limit,
     freeze_terms,
     list_gap_rulings,
-    list_waiting_resolutions,
 )
 from gridquorum.market.settlement.late_corrections import cancel_late_trade
 from gridquorum.market.settlement.open_days import record_interval
@@ -159,7 +158,7 @@ def bill_interval(
 
     excess_micros = (gaps.gaps_micros - gaps.losses_micros + gaps.premiums_micros).sum(1) * is_in_doubt
     days = record_interval(old.days, network, terms, fixed_postings, time_ms, excess_micros)
-    cases = replace(cases, resolutions=list_waiting_resolutions(cases))
+    cases = replace(cases, resolutions=())
     is_released = find_released_sites(topology, days, cases, clearing)
     clearing = clearing_rules.book_provisional_bills(
         topology,

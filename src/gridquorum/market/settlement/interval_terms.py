@@ -1,6 +1,5 @@
 """What an interval's charges depend on, other than its energy. It is frozen at the provisional run."""
 
-from collections import defaultdict
 from collections.abc import Sequence
 from typing import Final
 
@@ -11,7 +10,7 @@ from gridquorum.market.core.arithmetic import pack_array
 from gridquorum.market.core.arrays import sum_rows
 from gridquorum.market.core.packed_tables import PackedTable, pack_table, read_rows
 from gridquorum.market.core.tariffs import GridTerms, create_shared_tariffs, get_terms
-from gridquorum.market.credit.cases import Cases, Resolution, has_gap_account, list_flags
+from gridquorum.market.credit.cases import Cases, has_gap_account, list_flags
 from gridquorum.market.credit.claims import Claim
 from gridquorum.market.credit.ranges import Redispatch
 from gridquorum.market.membership.terms import rewind_changes
@@ -155,34 +154,7 @@ def list_gap_rulings(cases: Cases) -> list[GapRuling]:
         if has_gap_account(flag) and flag.clearance == Clearance.RULING
     ]
     max_ranks = {node: rank for rank, node in sorted(ranks)}
-    waiting_nodes = {get_node(item.flag.feeder) for item in list_waiting_resolutions(cases)}
-    return [item for rank, item in rulings if rank == max_ranks[item.node] and item.node not in waiting_nodes]
-
-
-def list_waiting_resolutions(cases: Cases) -> tuple[Resolution, ...]:
-    """Return the rulings of liability whose gap another site's open case may yet share.
-
-    They lose their case's number, since their penalties are due only once.
-    """
-    if not cases.resolutions:
-        return ()
-    flags = (*list_flags(cases), *(item.flag for item in cases.resolutions))
-    gap_feeders = {flag.feeder for flag in flags if flag.rule in GAP_RULES}
-    sites_by_feeder = defaultdict[int | None, set[int | None]](set)
-    for flag in list_flags(cases):
-        if has_gap_account(flag) and flag.clearance == Clearance.RULING:
-            sites_by_feeder[flag.feeder].add(flag.site)
-    waiting = {
-        (flag.feeder, ruling.liable_site): Resolution(flag, replace(ruling, case=0))
-        for flag, ruling in map(astuple, cases.resolutions)
-        if ruling.verdict == Verdict.SITE_LIABLE and has_gap_account(flag) and flag.feeder not in gap_feeders
-    }
-    liable_sites = defaultdict[int | None, set[int | None]](lambda: {None})
-    for feeder, site in waiting:
-        liable_sites[feeder].add(site)
-    return tuple(
-        item for (feeder, _), item in waiting.items() if sites_by_feeder[feeder] - liable_sites[feeder]
-    )
+    return [ruling for rank, ruling in rulings if rank == max_ranks[ruling.node]]
 
 
 def _rank_case(flag: Flag, verdict: Verdict | None) -> tuple[bool, bool]:

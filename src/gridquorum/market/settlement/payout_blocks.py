@@ -28,7 +28,7 @@ from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
 
 
 def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clearing) -> Clearing:
-    """Return `old` with today's blocks. `days` has the rulings, except those that wait in `cases`."""
+    """Return `old` with today's blocks. `days` has the rulings on the closed cases."""
     gaps_micros = sum_open_gaps(days, network.node_count)
     nodes = np.column_stack((network.site_nodes[:, ELECTRICITY], np.full(network.site_count, ROOT)))
     blocks_micros = np.zeros(network.site_count, np.int64)
@@ -54,9 +54,6 @@ def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clea
         for ruling in terms.rulings:
             if ruling.verdict == Verdict.SITE_LIABLE and ruling.liable_site is not None:
                 block_gap([ruling.liable_site], ruling.node)
-    for item in cases.resolutions:
-        if item.ruling.liable_site is not None:
-            block_gap([item.ruling.liable_site], get_node(item.flag.feeder))
     holders = _list_former_holders(network, days)
     blocks_micros[holders] = np.maximum(blocks_micros[holders], old.deposits_micros[holders])
     inherited_micros = gaps_micros[nodes].clip(0, old.inherited_gaps_micros)
