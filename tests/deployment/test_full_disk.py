@@ -12,6 +12,7 @@ import pytest
 
 from gridquorum.client import DistrictMonitor, Verifier
 from gridquorum.client.readings import SignedReading
+from gridquorum.config.durable_files import ignore_full_disk
 from gridquorum.health.problems import ProblemCode
 from gridquorum.local_io import full_disk
 from gridquorum.local_io.disk_reserve import RESERVE_FILE_SIZE, RESERVE_NAMES
@@ -30,6 +31,7 @@ from tests.client.fake_ledger import create_key
 from tests.client.test_forks import GENESIS, create_proof
 from tests.client.test_proof_store import open_store, save_proofs
 from tests.deployment.founders import run_command
+from tests.known_bugs import mark_known_bug
 from tests.meter.test_first_queue import END_MINUTE, Gateway
 from tests.meter.test_service import bench as bench
 from tests.network.support import run_in_loop, wait_until
@@ -53,14 +55,21 @@ def test_queue_leaves_space_for_the_other_files_and_reports_that(tmp_path, resou
         assert [problem.code for problem in queue.list_problems()] == [ProblemCode.DISK_SPACE]
 
 
-def fill_disk(monkeypatch, directory):
-    """From now on, a file can be replaced only within the blocks and inodes that `directory` now uses."""
+def fill_disk(monkeypatch, directory, has_other_writer=False):
+    """From now on, a file can be replaced only within the blocks and inodes that `directory` now uses.
+
+    With `has_other_writer`, each removed file reduces that capacity.
+    """
 
     def measure_usage():
         sizes = [path.stat().st_size for path in directory.rglob("*") if path.is_file()]
         return len(sizes), sum(-(-size // 4096) for size in sizes)
 
-    capacities, replace_path = measure_usage(), os.replace
+    capacities, replace_path, unlink_path = list(measure_usage()), os.replace, os.unlink
+
+    def unlink_and_reduce_capacity(path):
+        unlink_path(path)
+        capacities[:] = map(min, capacities, measure_usage())
 
     def replace_within_capacity(source, destination):
         if any(map(operator.gt, measure_usage(), capacities)):
@@ -68,6 +77,8 @@ def fill_disk(monkeypatch, directory):
         replace_path(source, destination)
 
     monkeypatch.setattr(os, "replace", replace_within_capacity)
+    if has_other_writer:
+        monkeypatch.setattr(os, "unlink", unlink_and_reduce_capacity)
 
 
 def test_queue_on_a_full_disk_is_renumbered_and_delivered(bench, monkeypatch):
@@ -91,6 +102,21 @@ def test_queue_on_a_full_disk_gets_its_true_times(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         fill_disk(patch, tmp_path)
         service.confirm_clock()
+    gateway.send_samples(service, 30 + QUEUED_COUNT, END_MINUTE + 0.25, 0)
+    gateway.check_true_times(30)
+
+
+@mark_known_bug("journal/bugs/bug-full-queue-never-drains.md")
+def test_queue_gets_its_true_times_while_another_program_takes_all_freed_space(tmp_path, monkeypatch):
+    gateway = Gateway(tmp_path, np.full(END_MINUTE, 6_000))
+    service = gateway.start_service()
+    gateway.send_samples(service, 30, 30 + QUEUED_COUNT, 30)
+    gateway.lag_minutes, has_finished = 0, False
+    with monkeypatch.context() as patch, ignore_full_disk():
+        fill_disk(patch, tmp_path, has_other_writer=True)
+        service.confirm_clock()
+        has_finished = True
+    assert has_finished
     gateway.send_samples(service, 30 + QUEUED_COUNT, END_MINUTE + 0.25, 0)
     gateway.check_true_times(30)
 
