@@ -167,6 +167,6 @@ def _list_balances(bill: "Bill", account: "Account", unit: "AccountUnit") -> Ite
         yield "held for an open case", bill.held_micros
     if account.blocked_micros:
         yield (
-            "blocked from payouts by an open case or a leaver's last period, at most",
+            "blocked from payouts by an open case, a leaver's last period or a pending invoice, at most",
             account.blocked_micros,
         )

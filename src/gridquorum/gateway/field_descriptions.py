@@ -221,7 +221,8 @@ FIELDS_BY_MODEL: Final = {
     "Account": {
         "uninvoiced": "The sum of the bills that no invoice covers yet.",
         "provisional": "The part of `uninvoiced` that final runs will still replace.",
-        "blocked": "What open cases, or a leaver's last period, keep from being paid out. It is no debt.",
+        "blocked": "What an open case, a leaver's last period or a former grid holder's pending invoice "
+        "keeps from being paid out. It is no debt.",
         "invoices": "Those that are not cleared, the oldest first. They contain only final days.",
         "arrears": "What was written off in a default, and is not yet recovered.",
         "required_collateral": "What must remain of the deposit once all invoices are cleared.",
