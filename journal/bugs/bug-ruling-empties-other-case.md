@@ -10,11 +10,11 @@
 
 **Test:** `tests/final_run/test_rulings.py`, for every order of the rulings.
 
-**Second fix:** Sites that are ruled liable in one interval share the gap by their energy, since no reading shows each one's part.
+**Second fix:** Liable sites whose rulings take effect in one interval share the gap by their energy, since no reading shows each one's part.
 
-**Still open:** If their rulings come in different intervals, without a case for the gap, the first pays all of it.
+**Still open:** If their rulings take effect in different intervals, without a case for the gap, the first pays all of it.
 
 **Reverted attempt:** A ruling of liability waited for the other sites' cases. A gap case that opened meanwhile outranked it, so the money tester's first thief paid 0 instead of 80.00, and a later one 146.05 instead of 66.00.
 Applying the ruling when that case opens would charge the first site for the start of the later gap. A sound fix has to set the balance aside at the first ruling. `test_restitution_awaits_no_other_meters_case` fails with the attempt.
 
-**Expected failure.** `test_sites_that_are_ruled_liable_in_different_intervals_share_the_gap` in `tests/market/test_returned_money.py`.
+**Expected failure.** `test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case` in `tests/final_run/test_rulings.py`.

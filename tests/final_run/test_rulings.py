@@ -12,6 +12,7 @@ from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.outcome import Clearance, Flag
 from tests.final_run.districts import District, record_intervals, start_ledger
 from tests.final_run.test_balances import settle_with_ruling
+from tests.known_bugs import mark_known_bug
 
 
 def create_resolution(site, rule, verdict, liable_site=None, feeder=0, clearance=Clearance.RULING):
@@ -77,14 +78,20 @@ def test_thief_pays_for_no_meter_errors_while_its_gap_is_in_doubt(check_meter_ga
     )
 
 
-def test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case():
+@pytest.mark.parametrize(
+    "first_count", [2, pytest.param(1, marks=mark_known_bug("journal/bugs/bug-ruling-empties-other-case.md"))]
+)
+def test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case(first_count):
+    """`first_count` of the rulings are in one interval, and the rest in the next."""
     district = District(0, day_count=2, load_range_wh=(100_000, 100_001))
     district.prices[:], district.gains[[0, 2], 0, 40:110] = 200_000, 0.5
     resolutions = [create_resolution(site, "meter_rollback", Verdict.SITE_LIABLE, site) for site in (0, 2)]
     ledger = start_ledger(district)
     ledger.add_readings(district.sign_all_readings())
     record_intervals(ledger, district, 120)
-    record_intervals(ledger, district, 121, rulings=list_rulings(resolutions, ()))
+    first, second = resolutions[:first_count], resolutions[first_count:]
+    record_intervals(ledger, district, 121, rulings=list_rulings(first, second))
+    record_intervals(ledger, district, 122, rulings=list_rulings(second, ()))
     record_intervals(ledger, district)
     ledger.finish_runs()
     restitutions_micros = ledger.sum_lines(LineKind.RESTITUTION)

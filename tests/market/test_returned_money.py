@@ -19,7 +19,6 @@ from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_clearing import COLLATERAL_MICROS, DAILY, SIX_DAYS, ClearedDistrict
 from tests.market.test_reconciliation import vote
@@ -154,8 +153,7 @@ def test_restitution_awaits_no_other_meters_case():
     check_money_is_conserved(district)
 
 
-@mark_known_bug("journal/bugs/bug-ruling-empties-other-case.md")
-def test_sites_that_are_ruled_liable_in_different_intervals_share_the_gap():
+def test_liable_sites_share_the_gap_if_both_rulings_await_readings():
     district = create_district_with_first_ruling()
     assert vote(district, Ruling(district.height, 2, Verdict.SITE_LIABLE, 1, 0), range(3)) == []
     district.run(1, lost_meters=(0, 1))
