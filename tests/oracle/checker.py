@@ -42,6 +42,8 @@ from tests.oracle.run_files import (
 )
 from tests.oracle.site_fit import MAX_DEVIATION_KW, STATE_TOLERANCES, fit_site, is_state_reachable
 
+# These three only delay or withhold honest bids.
+FALSE_BID_MODES = ADVERSARY_BY_MODE.keys() - {"force_grace", "last_moment", "leave_closing"}
 MAX_COST_GAP = 0.001
 # One program for more sites is too slow. Their cost is compared with the dual bound at the published prices,
 # which is below the optimum, and is a sum over sites.
@@ -229,10 +231,8 @@ class RunChecker:
             if inputs.correction:
                 flows_kw = sum_flows(scenario, schedule.rows_kw)
                 inputs.first_flows_kw = {feeder: flow_kw[:, 0] for feeder, flow_kw in flows_kw.items()}
-            # An attacker's bids need not follow from its devices, so the others optimize around its row.
-            attacks = (
-                event for event in scenario.events if getattr(event, "mode", None) in ADVERSARY_BY_MODE
-            )
+            # A liar's bids need not follow from its devices, so the others optimize around its row.
+            attacks = (event for event in scenario.events if getattr(event, "mode", None) in FALSE_BID_MODES)
             fixed_ids = {*state["held_sites"], *(site_id for event in attacks for site_id in event.sites)}
             inputs.held_kw = {site_id: schedule.rows_kw[site_id] for site_id in sorted(fixed_ids)}
             for site in scenario.sites:

@@ -49,7 +49,7 @@ def test_signature_checks_add_less_than_their_own_time_to_200_rounds():
     assert fmean(map(measure_check_time_ms, range(2))) < 200 * BID_SIGNATURES_MS
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(5))
 def test_200_rounds_under_mixed_faults_at_20_mbit_per_s_end_within_60_s(seed):
     """The faults start in round 3, and every bid's signature is checked."""
     (solve,) = time_solves("mix", seed, 13, 200, 1, is_cold=True, **WAN)
