@@ -33,7 +33,7 @@ def run_district(directory, *events):
 
 def run_denial(tmp_path_factory, market):
     """Return the first district whose slow site pays a denial line of `market`."""
-    for delay_ms in (1950, 3000, 2500, 5000, 11_000):
+    for delay_ms in (1950, 7000, 1500, 3000, 2500, 5000, 11_000):
         slow = {"type": "site_slow", "sites": ["flexible"], "delay_ms": delay_ms, "duration_minutes": 3}
         outage = {"type": "device_outage", "sites": ["plant"], "device_type": "generator"}
         district = run_district(
