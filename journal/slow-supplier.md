@@ -18,6 +18,7 @@ The simulated fault delays each bid, so it is latency, as is a slow link: the cl
 
 Between two answers, the other sites converge against a quadratic model of the slow one (`exchange/response_model.py`), which is then asked at the prices that they have found (`solve/slow_exchange.py`). It has one request at a time, which suits both kinds of slow site.
 A late bid ends the round that repeats its request. After two answers, the others balance around the signed bid for a provisional plan.
+The model [does not apply](bugs/bug-model-of-slow-sites-stops-plans.md) to several large slow sites, or while the duality gap has widened.
 
 ## Results
 

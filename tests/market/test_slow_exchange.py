@@ -165,6 +165,37 @@ def test_lost_request_is_repeated():
     assert not any(end.failure for end in district.solve_ends)
 
 
+def test_several_large_slow_sites_are_not_modelled():
+    district, first_site, states, _ = run_roll.__wrapped__("energy_centre", 2100)
+    second_site = run_roll("grid", 2100).site
+    district.agents[second_site].apply_faults = lambda entry, *_: [(entry, 2100)]
+    district.state = replace(district.state, slow_sites=tuple(sorted((first_site, second_site))))
+    states.clear()
+    district.run_until(2 * ROLL_MINUTE + 1)
+    solves = [state.solve for state in states if state.solve]
+    assert solves and not any(solve.slow.mode == SlowMode.MODELLED for solve in solves)
+    assert list_plans(states) and not any(end.failure for end in district.solve_ends)
+
+
+@pytest.mark.parametrize("kind", ["energy_centre", "grid"])
+def test_search_converges_beside_a_wrong_model(kind, monkeypatch):
+    district, _, states, _ = run_roll.__wrapped__(kind, 2100)
+
+    def predict_full_supply(self, reference_w, step_bits, prices, limits_w):
+        power_w = np.broadcast_to(-limits_w[..., :1], reference_w.shape).copy()
+        return derive_answers(power_w, reference_w, step_bits, prices)
+
+    monkeypatch.setattr(ResponseModel, "predict_answers", predict_full_supply)
+    states.clear()
+    district.run_until(2 * ROLL_MINUTE + 1)
+    solves = [state.solve for state in states if state.solve]
+    solves = [item for item in solves if item.number == solves[0].number and not item.is_past_search_deadline]
+    gaps_percent = [solve.search.gap_percent for solve in solves]
+    assert any(solve.slow.has_predictions for solve in solves)
+    assert 4 * gaps_percent[-1] < max(gaps_percent)
+    assert list_plans(states) and not any(end.failure for end in district.solve_ends)
+
+
 def answer_quadratic_cost(slope_w, reference_w, step_bits, prices):
     """The site draws nothing at a price of 0."""
     step_w = 2.0 ** (step_bits - 1.0)

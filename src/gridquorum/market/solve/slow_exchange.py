@@ -12,6 +12,8 @@
 4. An urgent solve does not wait long for large ones. Once the signed bids are near the optimum, the others
    balance around the STANDING ones, and the repeat resumes the search. So does the solve itself if they
    cannot. A correction's plan is final, so it searches on.
+5. Predictions must not cost a plan. There is no model of several large sites, and an answer that has widened
+   the duality gap is followed by another ASKED round.
 
 journal/slow-supplier.md has the evidence for the constants.
 """
@@ -23,6 +25,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.response_model import ResponseModel
+from gridquorum.market.solve.attendance import LARGE_STEP_DIVISOR
 from gridquorum.market.solve.budget import Stage
 from gridquorum.market.solve.renewals import renew_requests
 from gridquorum.market.solve.search import evaluate_round, observe_answers, open_round, save_search
@@ -53,6 +56,8 @@ MIN_ANSWER_COUNT: Final = 2
 EARLY_PLAN_TIMEOUT_DIVISOR: Final = 8
 # The largest `Search.gap_percent` for rule 4. It is 2% of the traded value.
 EARLY_PLAN_GAP_PERCENT: Final = 2048
+# Rule 5: above that gap, MODELLED rounds need one of at most this percentage of the least so far.
+MAX_GAP_GROWTH_PERCENT: Final = 150
 
 
 def has_slow_sites(solve: Solve) -> bool:
@@ -185,7 +190,12 @@ def open_slow_round(solve: Solve, was_overdue: bool) -> Solve | None:
     if (model := _fit_model(solve)) is None:
         return None
     latency_ms = _get_elapsed_ms(solve, solve.request_round)
-    slow = SlowExchange(model=model, answer_count=slow.answer_count + 1, latency_ms=latency_ms)
+    slow = SlowExchange(
+        model=model,
+        answer_count=slow.answer_count + 1,
+        latency_ms=latency_ms,
+        min_gap_percent=min(slow.min_gap_percent or search.gap_percent, search.gap_percent),
+    )
     solve = replace(solve, slow=slow)
     if search.phase == Phase.SEARCHING or not _may_stand(search):
         return _resume_search(solve, model)
@@ -234,7 +244,9 @@ def _resume_search(solve: Solve, model: ResponseModel) -> Solve:
     search = solve.search
     is_searching = search.phase == Phase.SEARCHING and search.failing_signs is None
     is_searching = is_searching and not search.get_evaluation().blocking_sites
-    return _open_round(solve, model, SlowMode.MODELLED if is_searching else SlowMode.ASKED)
+    max_gap_percent = max(solve.slow.min_gap_percent * MAX_GAP_GROWTH_PERCENT // 100, EARLY_PLAN_GAP_PERCENT)
+    is_modelled = is_searching and search.gap_percent <= max_gap_percent
+    return _open_round(solve, model, SlowMode.MODELLED if is_modelled else SlowMode.ASKED)
 
 
 def _is_early_plan_due(solve: Solve) -> bool:
@@ -315,15 +327,24 @@ def _skip_sites(solve: Solve, sites: Int64Array) -> Solve:
 
 
 def _fit_model(solve: Solve) -> ResponseModel | None:
-    """Return the model with the slow sites' latest answers; None unless some sites are slow and some not."""
+    """Return the model with the slow sites' latest answers; None by rule 5, or if none or all are slow."""
     sites = np.flatnonzero(_find_slow_sites(solve) & (solve.bids.answered_rounds > 0))
     if not len(sites) or not solve.tracker.find_sites(SiteState.ACTIVE).any():
         return None
     full, model = solve.include_all_rows(), solve.slow.model
+    if _has_several_large_sites(full.exchange.width_w[..., 0], sites):
+        return None
     signed = full.bids.answers.select(sites)
     if model is None or not np.array_equal(model.sites, sites):
         return ResponseModel.create(sites, signed, full.exchange.step_bits[sites])
     return model.add_answers(signed, full.exchange.width_w[sites])
+
+
+def _has_several_large_sites(width_w: Int64Array, sites: Int64Array) -> bool:
+    """Whether `sites` are large together even without the largest. `width_w` is by site and market."""
+    total_w = width_w.sum(0).clip(1)
+    largest_index = (100 * width_w[sites] // total_w).max(1).argmax()
+    return bool((LARGE_STEP_DIVISOR * width_w[np.delete(sites, largest_index)].sum(0) > total_w).any())
 
 
 def _find_slow_sites(solve: Solve) -> Mask:

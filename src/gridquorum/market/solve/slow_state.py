@@ -26,6 +26,8 @@ class SlowExchange(Struct, frozen=True):
     # The requests that the slow sites have answered since the last attempt to balance around them.
     answer_count: int = 0
     latency_ms: int = 0
+    # The least `Search.gap_percent` of their signed answers, or 0 before the first.
+    min_gap_percent: int = 0
     # The sites that the open round awaits for an earlier request, and does not ask again.
     busy_sites: tuple[int, ...] = ()
     # While balancing around STANDING sites: the evaluated search that resumes if that fails.
