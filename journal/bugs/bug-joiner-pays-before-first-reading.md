@@ -8,7 +8,10 @@
 
 **Fix.** Before the first reading of the installation with which a site has joined, a row of 0 pays no `unmetered`. Moving the installation's start instead would give a joiner that trades without a meter its energy for nothing.
 
-**The flag.** Such a site was also flagged `meter_silent` after two hours. It now has a day, unless it trades. From then on the flag is true and needed: the final runs wait for its meter, and nothing else would show a member that never starts it.
+**Still open.** Such a site is flagged `meter_silent` until its first reading. Without that flag, nothing would show a member that never starts its meter.
 
 **Test.** `tests/membership/test_shared_limit.py::test_joiner_pays_nothing_before_its_first_reading`.
-`test_joiner_without_a_row_is_not_flagged_in_the_day_before_its_first_reading` in `tests/membership/test_recorded_registers.py`.
+
+**Expected failure.** `test_joiner_without_a_row_is_not_flagged_before_its_first_reading` in `tests/membership/test_recorded_registers.py`.
+
+**A failed attempt.** A day without the flag, for a joiner with a row of 0, let it draw unbilled energy for 24 hours instead of 2 before anyone was alerted. It was undone.

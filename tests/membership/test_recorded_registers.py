@@ -14,6 +14,7 @@ from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
 from tests.audit.statements import check_statement, open_reader, shorten_days, skip_intervals
+from tests.known_bugs import mark_known_bug
 from tests.market.final_days import FinalDays, finalize_days
 from tests.membership.changing_district import DRAWN_WH, create_meter_card, create_site_card, start_district
 from tests.membership.test_terms import apply_change
@@ -296,14 +297,11 @@ def test_opening_value_of_a_register_that_shows_0_is_refuted(opening_wh):
     assert not outcome.rejections
 
 
-@pytest.mark.parametrize(("silent_count", "reading_count"), [(12, 0), (12, 1), (12, 3), (HORIZON + 4, 0)])
-def test_joiner_without_a_row_is_not_flagged_in_the_day_before_its_first_reading(silent_count, reading_count):
+@mark_known_bug("journal/bugs/bug-joiner-pays-before-first-reading.md")
+def test_joiner_without_a_row_is_not_flagged_before_its_first_reading():
     district = start_district()
     apply_change(district, SiteJoin(create_site_card(3)))
-    skip_intervals(district, silent_count)
-    if reading_count:
-        district.meters[3] = (0, ZERO_DIGEST)
-        skip_intervals(district, reading_count)
+    skip_intervals(district, 12)
     district.finish_due_work()
     rules = [flag.rule for flag in list_flags(district.state.credit.cases) if flag.site == 3]
-    assert (RULE_SILENT_METER in rules) == (silent_count > HORIZON)
+    assert RULE_SILENT_METER not in rules

@@ -10,23 +10,14 @@ from msgspec.structs import replace
 from gridquorum.market.credit import cases as case_rules
 from gridquorum.market.credit.cases import Case, Cases
 from gridquorum.market.metering.admission import UnknownReading
-from gridquorum.market.metering.meter_table import (
-    BASE,
-    HEIGHT,
-    IS_SERVICED,
-    IS_SUSPENDED,
-    LAST_SPAN,
-    METERING_START_MS,
-)
+from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
 from gridquorum.market.metering.metering import Metering, create_meter_flag
 from gridquorum.market.metering.readings import Violation
 from gridquorum.market.metering.series import Series
-from gridquorum.market.metering.usage import END_MS
 from gridquorum.market.reconciliation.findings import GAP_RULES, Finding
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
-from gridquorum.protocol.units import HORIZON
 
 RULE_FORGERY: Final = "meter_forgery"
 RULE_SILENT_METER: Final = "meter_silent"
@@ -94,21 +85,12 @@ def _flag_silent_meters(
     flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
     flags = []
     for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():
-        if topology.get_meter_site(index) not in flagged_sites and not _is_starting(metering, energy, index):
+        if topology.get_meter_site(index) not in flagged_sites:
             numbers = (("meter", index), ("incomplete_interval_count", int(counts[index])))
             violation = Violation(RULE_SILENT_METER, int(metering.table[index, BASE + HEIGHT]), numbers)
             flag = create_meter_flag(topology, index, violation, height, Clearance.COMPLETE_READINGS)
             flags.append(_mark_suspension(flag, metering, index))
     return case_rules.open_cases(cases, flags)
-
-
-def _is_starting(metering: Metering, energy: Series, index: int) -> bool:
-    """Whether a joiner has neither metered nor traded yet. After a day its silence delays the final runs."""
-    row = metering.table[index]
-    has_started = (
-        row[LAST_SPAN + END_MS] or row[IS_SERVICED] or row[IS_SUSPENDED] or energy.net_wh[index].any()
-    )
-    return bool(row[METERING_START_MS] and not has_started and metering.usage.silent_counts[index] <= HORIZON)
 
 
 def _mark_suspension(flag: Flag, metering: Metering, index: int) -> Flag:
