@@ -104,3 +104,7 @@ The healthy re-solves of the first 13 minutes, on all validators:
 | A laggard frees each state that it has passed | 9.1 GB | Not measured alone | |
 
 A thread pool around PyNaCl's calls gained nothing for the keys (1.4 s on four threads, 2.1 s on eight), since each key takes the GIL three times.
+
+### Question for a further run
+Run 5 has fewer but slower rounds than run 4, on other machines and with a launcher that no longer blocks. Did the changes slow a round, or did the machines?
+Only the old validators on the same machines, with the same seed and the repaired launcher, can tell. That run ends after its first load steps.
