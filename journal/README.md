@@ -140,7 +140,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Runs of 40,000 sites](forty-thousand-sites.md)
 - [Relay processes, and a restarted validator's clients](relay-processes.md)
 - [A replica that does not vote](replicas.md)
-- [40,000 sites on 31 validators, with rules version 4](city-run.md)
+- [40,000 sites on 31 validators](city-run.md)
 - [The time of a city's round](city-rounds.md)
 - [Executing a block of 40,000 sites](block-execution.md)
 - [The cost of executing a round](exchange-execution.md)

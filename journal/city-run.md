@@ -1,4 +1,4 @@
-# 40,000 sites on 31 validators, with rules version 4
+# 40,000 sites on 31 validators
 
 ## Question for separate machines
 Does a district of 40,000 sites end a run cleanly: schedules within the dual bound, a roll with ten validators failed, and identical replicas?
@@ -104,6 +104,46 @@ The healthy re-solves of the first 13 minutes, on all validators:
 | A laggard frees each state that it has passed | 9.1 GB | Not measured alone | |
 
 A thread pool around PyNaCl's calls gained nothing for the keys (1.4 s on four threads, 2.1 s on eight), since each key takes the GIL three times.
+
+### Run 5, at b464f0c2
+`python -m benchmarks.city --seed 5813 --timeout-seconds 1380`, once, on AMD Zen 4 machines with `simd` and a round trip of 3 ms. It has the [secants](secants.md) and the [changes to a round](city-rounds.md). It reached its end, and all 31 replicas were identical, but **six of ten criteria failed**.
+
+| Solves | Rounds | Thousands of bids | Seconds | Certified |
+| --- | --- | --- | --- | --- |
+| The cold one | 69 | 814 | 87 | Yes |
+| A roll, and a small drift | 17, 13 | 129, 74 | 27.6, 13.3 | Both |
+| Four load steps | 14 to 24 | 116 to 259 | 17.7 to 36.6 | 3 of 4 |
+| One repeat | 13 | 111 | 20.0 | Yes |
+| The roll in which ten validators crash | 13 | 116 | 43.0 | No |
+| Three drift solves with ten down | 13 to 19 | 110 to 204 | 29.2 to 40.4 | None |
+| Four repeats, of which one gave way to drift | 7 to 14 | 61 to 150 | 20.2 to 44.2 | 2 of 3 |
+| A load step after their return | 15 | 157 | 19.9 | Yes |
+
+The first five re-solves, on all validators and 16 of the site processes:
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 9.0 | 716.7 | 2425.5 |  |  |  |  |  |  | validator-13 in 34% |
+| Sites: first request received | 10.6 | 37.9 | 69.4 |  |  |  |  |  |  | sites-1 in 28% |
+| Sites: last bid sent | 417.3 | 676.0 | 777.3 | 97.8 | 6.9 | 0.5 | 0.0 | 22.0 | 292.1 | waiting +247.9, computing +38.1; sites-1 in 15% |
+| Validator: its sites' bids relayed | 83.4 | 946.4 | 2722.4 | 68.3 | 0.9 | 1.4 | 18.4 | 2.4 | 4.8 | began late +2304.2, own threads +177.0; validator-13 in 35% |
+| Validator: all bids received | 575.6 | 1267.3 | 2900.9 | 193.8 | 5.8 | 0.1 | 93.8 | 3.9 | 146.7 | began late +2310.0, own threads +84.9; validator-13 in 30% |
+| Validator: proposal received and executed | 1217.9 | 1907.9 | 3582.5 | 244.2 | 6.6 | 0.1 | 210.7 | 9.5 | 152.9 | began late +2220.9, own threads +224.1; validator-13 in 36% |
+| Validator: vote synced and sent | 1242.2 | 1908.0 | 3582.5 | 16.6 | 0.1 | 0.4 | 0.7 | 0.2 | 0.3 | began late +2327.9, sending -0.1; validator-13 in 36% |
+| Validator: next round opened | 1329.8 | 2037.4 | 3806.7 | 51.2 | 0.9 | 0.3 | 2.2 | 0.6 | 50.2 | began late +2309.0, computing +77.9; validator-13 in 35% |
+| Sites: rows held, from the solve's last block | 1199.2 | 1501.7 | 1665.1 |  |  |  |  |  |  | sites-104 in 40% |
+
+89 rounds: mean 1321 ms, p50 1090, p99 4679. A validator's event loop uses 602 ms of CPU time a round (426 to 713).
+
+Over all solves, on the 21 validators that never failed, a round took 1,799 ms in the mean, of which the event loop computed for 782.
+
+- The ten validators voted 35 s after their restart, and had their history after 139 s. The last client returned after 272 s. After four minutes one of them, on a machine that then lost 18 to 50% of its CPU time, had only 5,700 of about 14,900 connections; the redial window grows to 175 s after failed handshakes.
+- One load step took 68 s until its schedule, with ten down: its solve opened 28 s after the step, and took 40 s.
+- A validator's peak memory rose to 6.5 GB in the median, against 5.0 in run 4. The cause was not traced.
+
+**What stands in the way.** The limit is about 2.3 s for a re-solve, and 0.07 s for a round. The validators now compute rather than wait: of a healthy round's 1.32 s, the loop computes for 0.60 s and waits 0.33 s for its own threads.
+That profile is flat. In two minutes of one validator, no part of the loop had over a quarter, and a third of the execution went to meter readings, which join the rounds. A solve still has up to 260,000 bids, each of which every validator receives, hashes and checks.
+15 s need fewer bids, and readings that cost a round nothing. Fewer rounds alone do not give that.
 
 ### Question for a further run
 Run 5 has fewer but slower rounds than run 4, on other machines and with a launcher that no longer blocks. Did the changes slow a round, or did the machines?
