@@ -33,7 +33,7 @@ from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.staged_commitment import StagedCommitment
 from tests.oracle.central import add_limit_site, solve_central
-from tests.oracle.comparison import MAX_PRICE_ERROR
+from tests.oracle.comparison import MAX_PRICE_ERROR, is_feasible
 from tests.oracle.meters import ExactMeters
 from tests.oracle.model import PlanInputs
 from tests.oracle.plant_history import PlantHistory
@@ -110,6 +110,8 @@ class Driver:
         self.is_proved = np.zeros(len(self.keys), bool)
         # By index of a silent site: its last row, extended by its fallback, in the latest solve.
         self.silent_rows_w = {}
+        # By site index: what the releases of the latest solve have taken off its fallback.
+        self._fallback_cuts_w = {}
         self._owners = FeederOwners(scenario, District(self.genesis, district.keys))
 
     def run_step(self, step):
@@ -152,35 +154,54 @@ class Driver:
         return result
 
     def _is_release_justified(self):
-        """Whether the last release drops a scarce shift, or leaves the problem that the oracle solves."""
-        task, parameters = self.state.solve.task, self.genesis.parameters
+        """Whether the last release removes only scarce power, or leaves the oracle's problem as it is."""
+        task = self.state.solve.task
+        earlier_cuts_w, self._fallback_cuts_w = self._fallback_cuts_w, task.fallback_cuts_w
+        if task.revisions[-1:] == (Revision.FALLBACKS,):
+            return self._is_cut_justified(earlier_cuts_w)
         if task.revisions[-1:] != (Revision.SHIFT,):
-            return Revision.FALLBACKS not in task.revisions
+            return True
         is_dropped = task.shift_w != self.shift_w
         if task.shift_w[is_dropped].any():
             return False
+        return self._is_scarce(-self.shift_w * is_dropped, sum(earlier_cuts_w.values()))
+
+    def _is_cut_justified(self, earlier_cuts_w):
+        """A sizing search cuts nothing. The driver stops if the whole fallbacks are infeasible."""
+        if not (self.silent_rows_w and self._fallback_cuts_w.keys() <= self.silent_rows_w.keys()):
+            return False
+        earlier_cut_w = sum(earlier_cuts_w.values(), np.zeros(VECTOR_SHAPE, np.int64))
+        cut_w = sum(self._fallback_cuts_w.values()) - earlier_cut_w
+        return is_feasible(self) and self._is_scarce(cut_w, earlier_cut_w)
+
+    def _is_scarce(self, removed_w, earlier_cut_w):
+        """Whether each nonzero draw in `removed_w` adds to a scarce optimal price, or to infeasibility.
+
+        `earlier_cut_w` is the sum of the fallback cuts that the solve has made before.
+        """
+        parameters = self.genesis.parameters
         billing = parameters.billing
         scarcity_price = billing.price_cap_micros_per_kwh * billing.scarcity_cap_ppm / 1e12
         min_price = (1 - MAX_PRICE_ERROR) * scarcity_price * parameters.account_unit.value
-        signs, shift_w = -np.sign(self.shift_w), self.shift_w
+        signs, target_w, is_removed = np.sign(removed_w), self.shift_w + earlier_cut_w, removed_w != 0
         # The prices that have made it scarce are those of the decisions that the sites hold.
         commitments = {
             (site.id, index): pattern
             for site, problem in zip(self.scenario.sites, self.problems, strict=False)
             for index, pattern in problem.patterns.items()
         }
-        # Dropping one shift can move a peak charge to the next interval, so the rest are tested again.
-        while is_dropped.any():
+        # Removing one draw can move a peak charge to the next interval, so the rest are tested again.
+        while is_removed.any():
             # A solve's prices are optimal for some target within the tolerance, so this takes the scarcest.
             inputs = fix_commitments(self.scenario, self.describe_solved_inputs(), commitments)
-            inputs.target_kw = shift_w / 1000 - signs * is_dropped * self.scenario.balance_tolerance_kw
+            inputs.target_kw = target_w / 1000 - signs * is_removed * self.scenario.balance_tolerance_kw
             try:
-                is_scarce = is_dropped & (solve_central(self.scenario, inputs).prices * signs > min_price)
+                is_scarce = is_removed & (solve_central(self.scenario, inputs).prices * signs > min_price)
             except InfeasibleError:
                 return True
             if not is_scarce.any():
                 return False
-            shift_w, is_dropped = shift_w * ~is_scarce, is_dropped & ~is_scarce
+            target_w, is_removed = target_w + removed_w * is_scarce, is_removed & ~is_scarce
         return True
 
     def create_problem(self, site):
@@ -275,7 +296,7 @@ class Driver:
     def _run_rounds(self):
         outcome, _ = self._commit([], closes_round=False)
         plans, arrivals, execution_ms, asked_shares = {}, defaultdict(list), [], []
-        self.problems, histories = [None] * len(self.keys), {}
+        self.problems, histories, self._fallback_cuts_w = [None] * len(self.keys), {}, {}
         self.solve_end, self.stop_rounds = None, np.full(len(self.keys), np.inf)
         commitments = [StagedCommitment(planner) for planner in self.planners]
         busy_until = np.zeros(len(self.keys), np.int64)
