@@ -42,7 +42,10 @@ def fit_site(site, forecast, inputs, row_kw, prices=None):
     program.add_cost(bound, (DEVIATION_COST_PER_KWH + 4 * max_price) * DT * INTERVAL_COUNT)
     solution = program.solve(SOLVER_TOLERANCE)
     deviation_kw = _measure_deviation_kw(deviations, solution)
-    if deviation_kw > MAX_DEVIATION_KW / 2:
+    if deviation_kw > MAX_DEVIATION_KW / 2 and priced_deviations:
+        # With the lower bound ROW_ROUNDING_KW, the solver's error can exceed MAX_DEVIATION_KW at 40 MW.
+        deviation_kw = fit_site(site, forecast, inputs, row_kw).deviation_kw
+    elif deviation_kw > MAX_DEVIATION_KW / 2:
         deviation_kw = _minimize_deviation_kw(program, deviations, bound)
     payment = sum(np.vdot(weights, deviation.evaluate(solution)) for deviation, weights in priced_deviations)
     return SiteFit(deviation_kw, float(model.compute_cost_terms(solution).sum() + payment))
@@ -92,7 +95,9 @@ def _bound_deviations(program, deviations):
 def _minimize_deviation_kw(program, deviations, bound):
     program.clear_costs()
     program.add_cost(bound, 1000.0)
-    return _measure_deviation_kw(deviations, program.solve(SOLVER_TOLERANCE))
+    # The solver may pass a variable's bounds by its relative tolerance, which would hide an excess.
+    lower, upper, _ = program.get_bounds()
+    return _measure_deviation_kw(deviations, program.solve(SOLVER_TOLERANCE).clip(lower, upper))
 
 
 def _measure_deviation_kw(deviations, solution):
