@@ -1,6 +1,6 @@
 # A credit range can cut a certified plan at a usual price
 
-**Found by:** `python -m tests.oracle.differential --max-sites 40`, in 2 of 4,800 solves from seeds 430001 and 440001, and in 4 of 4,327 recorded ones.
+**Found by:** `python -m tests.oracle.differential --max-sites 40`, in 2 of 4,800 solves from seeds 430001 and 440001, and in 4 of 4,327 recorded ones. District 7050 shows it without `--max-sites`.
 
 **Symptom:** A certified plan costs 1% to 13% more than the optimum, and a price can be over 90% too low.
 
@@ -10,6 +10,7 @@
 | 420058, 11 | 183 kW | 219 kW | 0.17, 7.24 |
 | 430061, 5 | 24.1 kW | 168 kW | 0.50, 300 |
 | 440095, 8 | 919 kW | 1,485 kW | All within 5% |
+| 7050, 9 | 667 kW | 800 kW | 8.85, 16.35 |
 
 **Cause:** In each of these, a site's draw is at its [credit range](../../docs/threat-model.md#limits-on-a-bid), and the schedule marks it as cut. The certificate holds for the ranges as they are, and the oracle knows none.
 A release widens a range that binds at an unusual price. Here the cut removes the demand that would have made the price unusual, and the site's bids cannot show a value beyond its range.
@@ -24,8 +25,9 @@ A release widens a range that binds at an unusual price. Here the cut removes th
 | 420058 | 567 | 571 | 180 kW |
 | 430061 | 2,411 | 3,459 | 24.1 kW |
 | 440095 | 2,052 | 1,405 | 20.5 kW |
+| 7050 | 1,220 | 749 | 12.2 kW |
 
-No cut is within a metered range, so the credit rule works as designed. Three of the sites have lost more than their whole collateral, and all four are new. Each bids a draw that its meter has never shown.
+No cut is within a metered range, so the credit rule works as designed. Three of the sites have lost more than their whole collateral, and all five are new. Each bids a draw that its meter has never shown.
 A phantom buyer in a wash trade sends the same bids with the same account, and the release at an unusual price cannot help: this range is what keeps that buyer from making the price unusual.
 
 | Option | Why not |
