@@ -24,6 +24,7 @@ from gridquorum.protocol.units import (
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent, SiteSlow
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Storage
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_boiler_site,
     create_grid_site,
@@ -374,6 +375,18 @@ def test_large_slow_site_is_heard_beside_a_small_one(delay_ms):
     assert_slow_sites_are_heard(district, plans, is_awaited=False)
     assert plans[-1].is_certified
     assert_tariff_prices(plans)
+
+
+@pytest.mark.parametrize(
+    "delay_ms",
+    [1500, pytest.param(3000, marks=mark_known_bug("journal/bugs/bug-late-site-gets-unsigned-row.md"))],
+)
+def test_certified_plan_gives_a_small_slow_site_a_row_that_it_has_signed(delay_ms):
+    kiosk = create_site("kiosk", create_load(10), electricity=(30, 0))
+    _, plans = run_drift_beside_slow_grid([SiteSlow(sites=("kiosk",), at_minute=0, delay_ms=delay_ms)], kiosk)
+    if not (bid_rounds := [plan.rounds[3] for plan in plans if plan.is_certified]):
+        pytest.fail("no plan is certified")
+    assert all(bid_rounds)
 
 
 @pytest.mark.parametrize(("outage_minute", "delay_ms"), [(2.1, 2500), (2.25, 2500), (2.1, 4100), (2.1, 4500)])
