@@ -102,3 +102,37 @@ A liar costs little by itself. But a large one's first jump makes the search har
 In the congested district of seed 1, the attacker `poison_warm_start` is a factory with a connection of 4 MW, behind a feeder of 3.6 MW whose limit counts on its standby plant. The first retry cuts it to its metered range of 2.6 MW,
 which still overloads the feeder by 0.6 MW. A bid within that range may not be refused, so the roll fails. Without the slow sites that took 117 rounds, of which three searches preceded the first retry.
 The failure is `unconverged` instead of `infeasible`, and names an oscillating site of 59 kW first, because the price limit is not raised while any site contradicts itself. Nothing was changed for this.
+
+## Final figures
+
+The baseline 191788b9 and adb33b8d ran alternately on the same machine, with the new seeds 9101 to 9103 and `--steps-per-interval 4`. To save time, the baseline ran only its first roll (`--minutes 0.7`), and adb33b8d ran 4.2 minutes, or 2.7 with the slow supplier.
+So only the first rolls compare. The repeats that were open at the end were run to their end.
+
+| Workload | First roll before, s | First roll after, s | All triggers after: p50 / slowest | Certified within 30 s | Time spent solving |
+| --- | --- | --- | --- | --- | --- |
+| Rough, plain | 12.0, 34.7, 31.7 | 3.5, 13.2, 2.4 | 3.3 / 13.2 s | 10 of 11 | 10 to 13% |
+| Rough, congested | 19.8, 56.1, 20.2 | 4.1, 14.4, 3.6 | 6.7 / 14.4 s | 3 of 8 | 16 to 28% |
+| Slow supplier | 21.6, 21.6, 19.1 | 7.4, 7.9, 8.6 | 8.6 / 10.8 s | 4 of 5 | 32 to 35% |
+
+**The targets are missed:** 3 / 8 s and 90% certified for the rough mix, of which only the plain district's share holds, and 8 / 40 s for the slow supplier.
+
+- The slow supplier's first plans are now provisional, and the baseline's were certified. A certified plan took 24 to 29 s instead of 19 to 22. With seed 9101, two repeats of 40 s gave none.
+  The timed commit lacks two later changes to the model of slow sites, of which d969665f addresses such a divergence. They were not timed here.
+- Four runs were stopped after 130 s, two of each version. Three of them have no checked schedule: the baseline's plain 9103 and congested 9102, and the later slow supplier's 9101. All schedules of the other 15 runs passed the check.
+- In congested 9102, the first roll is infeasible in both versions, and its retry publishes.
+
+**What stands in the way**
+
+1. Rounds among punctual and 4G sites take 49 to 77% of the time, at 90 to 153 ms each. A trigger needs 17 to 147 of them, since the search is asynchronous for late sites. Shorter rounds only added more of them.
+2. Two of the three congested districts had no certified plan after their first drift. Their deniers were not recorded. In one process, silent sites behind congested feeders were the deniers, and a repeat waits 10 s for them. `--site-faults rough-responsive` would separate that, and was not timed.
+
+## Attacks
+
+The [attack table](../tests/attacks/README.md#what-attacks-gain) ran at both commits. These cells improved for the attackers:
+
+| Mode and attackers | Gain before | Gain after | Remark |
+| --- | --- | --- | --- |
+| `join_closing`, 10 | -194 | +631 | The worst other site loses 110 instead of 3. An earlier table had +648. Not traced. |
+| `join_closing`, the centre | -231 | -203 | |
+| `false_fallback`, 10 | -26,389 | -5,327 | |
+| `adaptive`, 40 | -14,190 | -8,653 | One feasible solve now fails, and the longest takes 60 s. Not traced. |
