@@ -21,6 +21,11 @@ Only the test of slow swings then sees that the price still rises. It misses a p
 [The fix of stalled searches](bug-rounding-stalls-search.md) dropped the test of slow swings wherever no site moves, though its stalls had only 7 to 17 W. All eight searches above were then certified, at 0.40 to 1.11.
 The test now applies again to an imbalance beyond `MIN_PERSISTENT_IMBALANCE_W`. No solve of the eight districts below changed its round count.
 
+## A second regression, fixed
+With [secants](../secants.md), the search of 400 sites with 200 W and seed 3 converged after 23 rounds, before the moving average could show the rising price, and was certified at 0.40. The full test suite found that.
+An imbalance beyond 32 W that stays constant while no site moves now keeps a search going until step 32. That also ends the wrong certificate of 150 sites with seed 0; the table's other cells were not rerun.
+The six districts of 200 to 400 sites took 16.4 warm rounds instead of 16.5, and three solves of 4,000 sites were unchanged.
+
 ## Options for the rest
 The districts are the six of 200 to 400 sites and the first two of 4,000 in [the manual's table](../../docs/performance.md#rounds-at-scale).
 

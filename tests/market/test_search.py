@@ -196,7 +196,7 @@ def test_shortage_that_only_a_costly_device_can_remove_is_priced_at_its_cost(sit
         (0, 60, 50),
         (3, 150, 100),
         (3, 400, 200),
-        pytest.param(0, 150, 100, marks=mark_known_bug("journal/bugs/bug-tiny-shortage-is-underpriced.md")),
+        (0, 150, 100),
     ],
 )
 def test_price_that_a_tiny_shortage_still_raises_is_not_certified(seed, site_count, shortage_w):

@@ -19,6 +19,8 @@ MAX_CLOSING_STEP_COUNT: Final = 24
 # After test 5 has failed at a price, the search may leave this fraction of its imbalance, or the tolerance.
 # A large district's search would take very long to reach the tolerance itself.
 HIDDEN_IMBALANCE_DIVISOR: Final = 4
+# Only the test of slow swings tells a constant imbalance from rounding, and its average needs these steps.
+SWING_TEST_STEP_COUNT: Final = 32
 
 
 def check_search(search: Search, observation: Observation) -> Search:
@@ -106,6 +108,9 @@ def _is_nearly_balanced(
     # Where no site moves, an imbalance of a few W keeps the price drifting. A larger one can be a shortage.
     must_be_steady = is_moving | (np.abs(imbalance_w) > MIN_PERSISTENT_IMBALANCE_W)
     if not certificate.are_prices_steady(tolerances, exchange.price_deviations * must_be_steady):
+        return False
+    is_constant = must_be_steady & ~is_moving & (imbalance_w == exchange.accepted_imbalance_w)
+    if search.step_count < SWING_TEST_STEP_COUNT and is_constant.any():
         return False
     step_w = observation.free_step_w + observation.congestion.sum_pool(exchange.standing_step_w)
     imbalances_w = imbalance_w, exchange.accepted_imbalance_w
