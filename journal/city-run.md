@@ -148,3 +148,20 @@ That profile is flat. In two minutes of one validator, no part of the loop had o
 ### Question for a further run
 Run 5 has fewer but slower rounds than run 4, on other machines and with a launcher that no longer blocks. Did the changes slow a round, or did the machines?
 Only the old validators on the same machines, with the same seed and the repaired launcher, can tell. That run ends after its first load steps.
+
+### Run 6, at 8659f1c1 with the repaired launcher
+It ran once, just after run 5, and was stopped after the faulty roll's repeat. Its schedules' checks were not read.
+
+| Rounds, and seconds | 8659f1c1 | b464f0c2 (run 5) |
+| --- | --- | --- |
+| The cold solve | 156, 229 | 69, 87 |
+| The roll | 17, 26.8 | 17, 27.6 |
+| The small drift | 11, 11.5 | 13, 13.3 |
+| The first load step | 29, 33.2 | 24, 30.5 |
+| Its end | 26, 30.0 | 22, 36.6, and a repeat of 20.0 |
+| The second load step | 23, 33.4, and a repeat of 16.9 | 14, 17.7 |
+| Its end | 10, 9.5 | 18, 24.1 |
+| The roll in which ten crash | 18, 42.2, and a repeat of 18.8 | 13, 43.0, and a repeat of 20.2 |
+
+**The changes shortened the cold solve, but not the re-solves**: the healthy ones took 161 s in all before, and 170 s after. So the machines made run 5's rounds slower than run 4's, and the rounds that were saved are dearer ones.
+The wrong guess was to tune the search by its number of rounds. At this size a solve costs what its bids cost.
