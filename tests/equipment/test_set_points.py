@@ -191,7 +191,10 @@ def test_poller_repeats_a_set_point_and_never_writes_to_another_device_at_the_ad
         await asyncio.wait([task])
 
     async def replace_device():
-        await run_until(create_poller(config), lambda: count_writes() >= 3)
+        # The enable flag ends a set-point. If it were still in flight, it would reach the next device.
+        await run_until(
+            create_poller(config), lambda: count_writes() >= 3 and server.writes[-1][1] == FIRST + 9
+        )
         server.holding |= create_sunspec_image(create_common_model(serial_number=b"S2\n"), *models)
         await run_until(poller := create_poller(config), poller.list_problems)
         assert "its serial number is 'S2', not 'S1'" in poller.list_problems()[0].cause

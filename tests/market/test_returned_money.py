@@ -153,12 +153,17 @@ def test_restitution_awaits_no_other_meters_case():
     check_money_is_conserved(district)
 
 
-def test_liable_sites_share_the_gap_if_both_rulings_await_readings():
+@pytest.mark.parametrize("is_liable", [True, False])
+def test_liable_sites_share_the_gap_if_both_rulings_await_readings(is_liable):
     district = create_district_with_first_ruling()
-    assert vote(district, Ruling(district.height, 2, Verdict.SITE_LIABLE, 1, 0), range(3)) == []
+    penalty_micros, liable_site = district.sum_lines(0, LineKind.PENALTY), 1 if is_liable else None
+    verdict = Verdict.SITE_LIABLE if is_liable else Verdict.DISMISSED
+    assert vote(district, Ruling(district.height, 2, verdict, liable_site, 0), range(3)) == []
     district.run(1, lost_meters=(0, 1))
     first_micros, second_micros = (district.sum_lines(site, LineKind.RESTITUTION) for site in (0, 1))
-    assert first_micros > 0 and second_micros == pytest.approx(first_micros, rel=0.01)
+    assert first_micros > 0 and second_micros == pytest.approx(first_micros * is_liable, rel=0.01)
+    assert district.sum_lines(0, LineKind.PENALTY) == penalty_micros > 0
+    check_money_is_conserved(district)
 
 
 def test_wrong_receipt_is_reversed_although_its_site_has_debts():
