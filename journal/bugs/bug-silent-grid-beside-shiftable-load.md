@@ -36,5 +36,11 @@ Writing the outage into the tariff's limits would have been simpler, but those r
 **Test:** `tests/market/test_silent_suppliers.py`, `test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll` and the two
 tests after it, and `tests/market/test_grid_offer.py`. Its `test_offer_stands_if_the_agent_stops_in_a_solve_that_has_started_its_generator` replaces the case `held`, which switched the offer off to stand for a withdrawn one.
 
-**Still open:** The fix is in the stock agent. A connection whose own program signs no offer is still held, so the cases without an offer are back, and are expected to fail.
-In `test_silent_grid_connection_without_an_offer_fails_no_roll`, the roll with a surplus is published since [a grid's fallback is cut too](bug-untraded-rows-stop-plans.md), and the other one since [that cut has no reserve](bug-fallback-cut-overshoots.md). In `tests/market/test_imposed_limits.py`, 50 kW more load sets a price of 20 instead of 0.20.
+**A program of its own:** Those fixes were in the stock agent. A tariff with the default `is_offer = False` left the connection held, and 50 kW more load then set a price of 20 instead of 0.20.
+The flag withheld nothing: the utility supplies that load anyway, at the prices that the tariff declares. Since a tariff can state outages and own devices, every signed one is now an offer.
+The cost: a tariff that an agent before 0.4.0 signed during an outage offers the missing grid, if that agent has not run since.
+The cases `no offer` of `test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price` in `tests/market/test_imposed_limits.py` show it.
+
+**Still open:** A connection that has signed no tariff at all is held, and that test's case `no tariff` is expected to fail. The ledger then knows neither its price nor its contract.
+An offer at the last plan's prices was rejected, by reasoning only: beside an engine at 0.10, it would make the holder sell at 0.10 what it buys at 0.20, and pass any contract below its bounds.
+Its rolls are published since [a grid's fallback is cut too](bug-untraded-rows-stop-plans.md), and since [that cut has no reserve](bug-fallback-cut-overshoots.md).

@@ -7,7 +7,13 @@ from gridquorum.site.tariff import create_tariff
 
 @pytest.fixture
 def disable_grid_offer(monkeypatch):
-    """A silent grid connection is then held at its row, as any supplier without an offer is."""
+    """The grid connection signs no tariff, so it is held at its row while silent, as any supplier is."""
+    monkeypatch.setattr(agent_core, "create_tariff", lambda *_: None)
+
+
+@pytest.fixture
+def sign_plain_tariffs(monkeypatch):
+    """As a program does that leaves `Tariff.is_offer` at its default."""
 
     def create_plain_tariff(*arguments):
         return (tariff := create_tariff(*arguments)) and replace(tariff, is_offer=False)

@@ -183,19 +183,21 @@ def test_roll_delay_does_not_delay_drift():
 @pytest.mark.parametrize(
     ("change_kw", "shed_kw", "grid_state"),
     [
-        *product((-5, 0, 5), (0, 200), ["no offer"]),
-        *product((-50, -5, 0, 5, 50), (0, 200), ["offer"]),
+        *product((-5, 0, 5), (0, 200), ["no tariff"]),
+        *product((-50, -5, 0, 5, 50), (0, 200), ["offer", "no offer"]),
         (50, 200, "outage"),
         pytest.param(
-            50, 200, "no offer", marks=mark_known_bug("the others balance a held site at their costs")
+            50, 200, "no tariff", marks=mark_known_bug("the others balance a held site at their costs")
         ),
     ],
 )
 def test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price(
     request, change_kw, shed_kw, grid_state
 ):
-    if grid_state == "no offer":
+    if grid_state == "no tariff":
         request.getfixturevalue("disable_grid_offer")
+    if grid_state == "no offer":
+        request.getfixturevalue("sign_plain_tariffs")
     line = CurtailableLoad(
         market="electricity", profile=1.0, scale_kw=shed_kw, min_fraction=0, cost_per_kwh=20
     )

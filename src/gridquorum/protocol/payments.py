@@ -98,11 +98,11 @@ class Tariff(Record, frozen=True, tag=31):
     # The first solve whose bids had these terms. They apply to it even if they arrive after its plan.
     solve: Counter | None = None
     peak_charge: PeakCharge | None = None
-    # Whether a solve may plan the site's electricity at these terms while it is silent.
+    # Before rules version 5: whether a solve could plan a silent site at these terms. Now it always does.
     is_offer: bool = False
     # Two rows: the parts of `limits_w` that the site's other devices supply and draw. They pay no rent.
     own_flows_w: PowerVector | None = None
-    # Before rules version 4: whether the two prices only bounded the site's marginal cost. It is no offer.
+    # Before rules version 4: whether the two prices only bounded the site's marginal cost.
     is_price_range: bool = False
     # With several grids, the two prices above are the widest. An offer uses these steps before them.
     offer_steps: Annotated[tuple[OfferStep, ...], Meta(max_length=MAX_OFFER_STEP_COUNT)] = ()

@@ -9,7 +9,7 @@
 4. Each site that joins the search disturbs it. So a warm solve admits a first bid only early, in a grace
    period, or from a LAGGING site. An overdue one admits only those of EXPECTED sites. Any other is held,
    and asks for the next solve.
-5. A grid connection without a bid is not held if its tariff is an offer, which then answers each round
+5. A grid connection without a bid is not held if it has signed a tariff, whose offer answers each round
    for it (see `grid_offer.py`). The offer also replaces a stale bid, unless that has power which it lacks.
 6. A solve has failed as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile. If
    no site is heard at all, it times out sooner.

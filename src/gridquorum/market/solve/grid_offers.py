@@ -20,9 +20,9 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON, MAX_POWER_W, PRICE_S
 def create_grid_offer(
     state: State, first_interval: int, bids: BidTable, margins: Margins, is_correction: bool
 ) -> GridOffer | None:
-    """Return None unless the grid connection's latest tariff is an offer."""
+    """Return None if the grid connection has signed no tariff."""
     site = max(state.roster.topology.grid_sites, default=-1)
-    if (tariff := state.settlement.tariffs.get(site)) is None or not tariff.is_offer or tariff.is_price_range:
+    if (tariff := state.settlement.tariffs.get(site)) is None:
         return None
     terms = [get_terms(tariff, first_interval + column) for column in range(HORIZON)]
     prices_micros = np.array([(item.import_price, item.export_price) for item in terms], np.int64).T
