@@ -1,11 +1,13 @@
 # A recorded run's dashboard prints a command that cannot work
 
-**Found** by a model that used the dashboard as a member would.
+**Found by:** a model that used the dashboard as a member would.
 
-**How it shows.** A case's evidence prints a `read entries` command, which ends with "Connect call failed". The evidence itself shows neither the bid nor its limit.
+**Symptom:** A case's evidence printed a `read entries` command, which ended with "Connect call failed".
 
-**Cause.** `read` asks a validator or a replica, and a recording has neither.
+**Cause:** `read` asks a validator or a replica, and a recording has neither.
 
-**Still open.** No fix was tried. It needs `read` to open a run's data directory.
+**Fix:** Only a live district's cases have that command. Letting `read` open a run's data directory would be a new feature.
 
-**Test.** `test_recording_prints_no_read_command_that_needs_its_validators` in `tests/gateway/test_case_views.py`, an expected failure.
+**Test:** The last two of `tests/gateway/test_case_views.py`.
+
+**Cost:** A recording shows a rejected bid's block and position, but not the bid.

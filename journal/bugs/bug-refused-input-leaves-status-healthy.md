@@ -1,11 +1,13 @@
 # `site status` stays healthy after a refused input
 
-**Found** as a known issue of 0.4.0.
+**Found by:** a known issue of 0.4.0.
 
-**How it shows.** After a refused forecast, `site status` prints the cause, but says "healthy" and exits 0, so a monitor misses it.
+**Symptom:** After a refused forecast, `site status` printed the cause, but said "healthy" and exited 0, so a monitor missed it.
 
-**Cause.** Health follows from `problems` alone, and a refusal goes to `input_errors`.
+**Cause:** Health follows from `problems` alone, and a refusal went only to `input_errors`.
 
-**Still open.** No fix was tried. A refusal lasts until the next accepted input of its kind, so as a problem it also needs an end: one mistyped override would otherwise leave the site unhealthy indefinitely.
+**Fix:** A refusal is the problem `input_refused` until the next accepted input of its kind. Except for a forecast it also ends after 15 minutes, since one mistyped override would otherwise leave the site unhealthy indefinitely.
 
-**Test.** `test_refused_forecast_is_a_problem` in `tests/deployment/test_refused_inputs.py`, an expected failure.
+**Test:** `tests/deployment/test_refused_inputs.py`, for every kind.
+
+**Cost:** A monitor now alerts on a mistyped input. A restart forgets the refusal.

@@ -11,7 +11,6 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag
 from tests.audit.ledgers import get_ledger
 from tests.gateway.test_history import create_header
-from tests.known_bugs import mark_known_bug
 
 ROLLBACK = Flag(1, "meter_rollback", case=2)
 
@@ -44,9 +43,15 @@ def test_silent_meter_needs_service_if_it_is_suspended(numbers):
     assert ("exchange_meter" in case.commands) == bool(numbers)
 
 
-@mark_known_bug("journal/bugs/bug-recording-prints-live-command.md")
+@pytest.mark.parametrize("is_live", [False, True])
+def test_only_a_live_district_offers_to_read_a_violation_s_entries(is_live):
+    timeline = Timeline()
+    timeline.add_header(create_header(2, flags=(Flag(1, "out_of_bounds"),)))
+    (case,) = describe_cases(Members(get_ledger().genesis), timeline, None, is_live).cases
+    assert ("read_entries" in case.commands) == is_live
+
+
 def test_recording_prints_no_read_command_that_needs_its_validators(incident_api):
-    if not (cases := incident_api.get_json("v1/cases")["cases"]):
-        pytest.fail("the recording must have cases")
+    assert (cases := incident_api.get_json("v1/cases")["cases"])
     commands = [case["commands"].get("read_entries", "") for case in cases]
     assert not [command for command in commands if GENESIS_FILE_NAME in command]

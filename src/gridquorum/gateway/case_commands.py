@@ -9,7 +9,8 @@ from gridquorum.gateway import models
 _DISTRICT: Final = (GENESIS_FILE_NAME, "--key", "owner.key")
 
 
-def create_commands(finding: models.Finding, suspended_meter: str | None) -> dict[str, str]:
+def create_commands(finding: models.Finding, suspended_meter: str | None, is_live: bool) -> dict[str, str]:
+    """A recording has no validators that `read` could ask."""
     commands: dict[str, tuple[str, ...]] = {}
     if finding.case is not None:
         case = (*_DISTRICT, "--case", str(finding.case))
@@ -17,7 +18,7 @@ def create_commands(finding: models.Finding, suspended_meter: str | None) -> dic
         commands["dismiss"] = ("ruling", *case, "--verdict", "dismissed")
         commands["find_liable"] = ("ruling", *case, "--verdict", "site-liable", "--liable-site", liable_site)
         commands["dispute"] = ("dispute", *case, "--statement", "YOUR OBJECTION")
-    elif finding.site_id is not None:
+    elif finding.site_id is not None and is_live:
         commands["read_entries"] = ("read", "entries", *_DISTRICT, "--height", str(finding.raised_height))
     if suspended_meter is not None:
         record = ("--serial", suspended_meter, "--meter-card", "CARD", "--time", "TIME")

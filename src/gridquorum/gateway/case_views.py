@@ -39,20 +39,22 @@ def describe_flags(members: Members, timeline: Timeline) -> models.FlagsAnswer:
     return models.FlagsAnswer(timeline.height, timeline.first_height, flags)
 
 
-def describe_cases(members: Members, timeline: Timeline, own_site: int | None) -> models.CasesAnswer:
+def describe_cases(
+    members: Members, timeline: Timeline, own_site: int | None, is_live: bool = True
+) -> models.CasesAnswer:
     def get_rank(case: _Case) -> tuple[bool, bool, bool, int]:
         is_own = own_site is not None and case.latest.flag.site == own_site
         # By the first time, so that a card keeps its position while its violations recur.
         return not case.is_active, not is_own, not case.latest.flag.case, -case.first_time_ms
 
     cases = sorted(_list_cases(members, timeline), key=get_rank)
-    described = [_describe_case(members, case) for case in cases[:MAX_CASE_COUNT]]
+    described = [_describe_case(members, case, is_live) for case in cases[:MAX_CASE_COUNT]]
     unread_count = timeline.flags.open_case_count - len(timeline.flags.open_cases)
     active_count = sum(case.is_active for case in cases) + unread_count
     return models.CasesAnswer(timeline.height, len(cases) + unread_count, active_count, described)
 
 
-def _describe_case(members: Members, case: _Case) -> models.Case:
+def _describe_case(members: Members, case: _Case, is_live: bool) -> models.Case:
     finding = _describe_flag(members, case.latest)
     serial = _get_meter(members, case.latest).serial if case.needs_service else None
     return models.Case(
@@ -63,7 +65,7 @@ def _describe_case(members: Members, case: _Case) -> models.Case:
         serial,
         _list_service_owners(members, case.latest) if serial else [],
         [_describe_flag(members, raised) for raised in case.violations],
-        create_commands(finding, serial),
+        create_commands(finding, serial, is_live),
     )
 
 

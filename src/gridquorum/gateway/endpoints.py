@@ -162,8 +162,8 @@ class Endpoints:
 
     async def get_cases(self, parameters: ReplayParameters) -> models.CasesAnswer:
         """The flags grouped into cases, and what each case still needs."""
-        timeline = (await self._load_snapshot(parameters)).timeline
-        return case_views.describe_cases(self._follower.members, timeline, self._follower.site)
+        timeline, follower = (await self._load_snapshot(parameters)).timeline, self._follower
+        return case_views.describe_cases(follower.members, timeline, follower.site, follower.is_live)
 
     async def get_site(self, parameters: ReplayParameters) -> models.SiteAnswer:
         """The schedule and the bills of the gateway's site."""

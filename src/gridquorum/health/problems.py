@@ -40,6 +40,7 @@ class ProblemCode(StrEnum):
     DISK_STALLED = "disk_stalled"
     NO_FORECAST = "no_forecast"
     NO_BROKER = "no_broker"
+    INPUT_REFUSED = "input_refused"
     SITE_HELD = "site_held"
     ENTRY_REJECTED = "entry_rejected"
     ENTRY_QUEUE_FULL = "entry_queue_full"
@@ -166,6 +167,10 @@ _DESCRIPTIONS: Final = {
     ProblemCode.NO_BROKER: (
         "the MQTT broker is unreachable, or refuses this service",
         "check that the broker runs, its access control and limits, and the config's [mqtt]",
+    ),
+    ProblemCode.INPUT_REFUSED: (
+        "the agent has refused an input, which therefore has no effect",
+        "correct it as the status says, and send it again",
     ),
     ProblemCode.SITE_HELD: (
         "the schedule in force has no bid of this site",

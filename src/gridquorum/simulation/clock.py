@@ -6,13 +6,13 @@ from gridquorum.network.clock import SystemClock
 
 
 class SimulatedClock(SystemClock):
-    """Runs at wall-clock speed. Raising `offset_ms` skips time."""
+    """Runs at wall-clock speed. Raising `offset_ms` skips time, and `max_time_ms` stops it."""
 
     def __init__(self) -> None:
-        self.offset_ms = 0.0
+        self.offset_ms, self.max_time_ms = 0.0, math.inf
 
     def get_time_ms(self) -> int:
-        return math.floor(self.get_monotonic_ms() + self.offset_ms)
+        return math.floor(min(self.get_monotonic_ms() + self.offset_ms, self.max_time_ms))
 
     def set_time(self, time_ms: int) -> None:
         self.offset_ms = time_ms - self.get_monotonic_ms()

@@ -116,6 +116,7 @@ class SetClock(Message, frozen=True):
     """Simulated time minus the receiver's monotonic time. The first one starts the validator or the sites."""
 
     offset_ms: float
+    max_time_ms: float
 
 
 class GetStatus(Message, frozen=True):

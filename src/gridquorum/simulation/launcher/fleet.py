@@ -110,6 +110,11 @@ class Fleet:
         await self.ask_validators(control.Ping(), control.Message)
         self.send_site_clocks()
 
+    async def stop_time(self) -> None:
+        """No roll then becomes due, however long the processes keep running."""
+        self._clock.max_time_ms = time_ms = self._clock.get_time_ms()
+        await self.set_time(time_ms)
+
     async def ask_validators(
         self, request: control.Message, result_type: type[ResultT]
     ) -> dict[int, ResultT]:

@@ -34,7 +34,9 @@ class Remote:
         return result
 
     def send_clock(self) -> asyncio.Future[control.Result]:
-        return self.request(control.SetClock(self._clock.offset_ms - self._skew.skew_ms))
+        return self.request(
+            control.SetClock(self._clock.offset_ms - self._skew.skew_ms, self._clock.max_time_ms)
+        )
 
     def convert_time_ms(self, remote_monotonic_ms: float) -> float:
         """Return the launcher's monotonic time for one of the remote process."""

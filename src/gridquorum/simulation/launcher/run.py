@@ -143,6 +143,7 @@ class _Run:
             halt = HaltReport(f"the run exceeded its timeout of {options.timeout_s} s", False)
         if halt is None:
             await self._injector.wait_for_recoveries(options.reconnection_timeout_s)
+            await fleet.stop_time()
             # Otherwise a run that extends this one would take its last solve for an interrupted one.
             await self._checkpointer.save(self._clock.get_time_ms(), is_idle=True)
         self._clients.close()

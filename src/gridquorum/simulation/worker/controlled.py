@@ -49,7 +49,7 @@ class ControlledProcess:
         while True:
             request = await self._channel.receive(control.ProcessRequest)
             if isinstance(request, control.SetClock):
-                self.clock.offset_ms = request.offset_ms
+                self.clock.offset_ms, self.clock.max_time_ms = request.offset_ms, request.max_time_ms
                 await self._start_service()
             result = await self.handle_request(request)
             self._channel.send(control.Reply(self.clock.get_monotonic_ms(), result))

@@ -56,6 +56,8 @@ from gridquorum.site.specification import Vehicle
 TICK_S: Final = 0.5
 # A site that has only missed a solve asks for another, which takes no longer than this.
 MAX_HELD_MS: Final = 60_000
+# A refused forecast leaves the plans outdated until the next one. Any other input may never be sent again.
+REFUSAL_PROBLEM_MS: Final = INTERVAL_MS
 # While a write takes longer than the first, the saved set-points advance without it. The second is a problem.
 SLOW_WRITE_S: Final = 0.5
 MAX_WRITE_S: Final = 10.0
@@ -104,7 +106,8 @@ class LiveSite:
         self._controller: Controller | None = None
         self._agent: SiteAgent | None = None
         self._has_agent = asyncio.Event()
-        self._input_errors: dict[str, str] = {}
+        # By kind: the latest error, and its monotonic time.
+        self._input_errors: dict[str, tuple[str, float]] = {}
         # None after a change, until they are next needed.
         self._set_points: SetPoints | None = None
         # The times for which the set-points are valid.
@@ -224,7 +227,7 @@ class LiveSite:
 
     def record_refusal(self, kind: str, error: InputError) -> None:
         _logger.warning("refused a %s: %s", kind, error, extra={"input": kind})
-        self._input_errors[kind] = str(error)
+        self._input_errors[kind] = str(error), self._clock.get_monotonic_ms()
 
     def accepts_old_input(self, kind: InputKind) -> bool:
         """Whether an input of unknown age can be of use. Measurements have their time."""
@@ -251,7 +254,7 @@ class LiveSite:
             schedule_expires=None if schedule_end is None else format_time(schedule_end * INTERVAL_MS),
             forecast_expires=None if forecast_end is None else format_time(forecast_end * INTERVAL_MS),
             queued_reading_count=len(self._readings),
-            input_errors=dict(self._input_errors),
+            input_errors={kind: error for kind, (error, _) in self._input_errors.items()},
             warnings=[
                 *self.setup.warnings,
                 *self._forecasts.warnings,
@@ -336,6 +339,13 @@ class LiveSite:
                 effect = "the site neither bids nor has set-points"
             cause = f"there is no forecast of {', '.join(map(repr, sorted(names)))}, so {effect}"
             problems.append(Problem(ProblemCode.NO_FORECAST, cause + describe_quoted_number(names)))
+        if kinds := [
+            kind
+            for kind, (_, refused_ms) in self._input_errors.items()
+            if kind == InputKind.FORECAST or self._clock.get_monotonic_ms() - refused_ms < REFUSAL_PROBLEM_MS
+        ]:
+            cause = f"the agent has refused the latest {', '.join(sorted(kinds))}"
+            problems.append(Problem(ProblemCode.INPUT_REFUSED, cause))
         if self._saver.write_duration_s > MAX_WRITE_S:
             problems.append(Problem.from_code(ProblemCode.DISK_STALLED))
         if self._record.exit_interval is not None:
