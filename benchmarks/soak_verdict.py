@@ -139,9 +139,22 @@ def check_trends(series, minute_count):
         if name in MAX_GROWTH_BY_SERIES:
             is_flat = last <= MAX_GROWTH_BY_SERIES[name] * first
         else:
-            is_flat = abs(last - first) <= MAX_CHANGE_BY_SERIES[name]
+            change = compute_weekly_change(series[name], minute_count)
+            print(text := f"{name}: a change of {change:.4g} at equal times of day")
+            is_flat = abs(change) <= MAX_CHANGE_BY_SERIES[name]
         problems += [] if is_flat else [text]
     return problems
+
+
+def compute_weekly_change(points, minute_count):
+    """Compare equal times of day: a week's few samples of a daily cycle have no stable median."""
+    minutes, values = np.array(points).reshape(-1, 2).T
+    is_first = (minutes >= DAY_MINUTES) & (minutes < DAY_MINUTES + WEEK_MINUTES)
+    is_last = minutes >= minute_count - WEEK_MINUTES
+    if not (is_first.any() and is_last.any()):
+        return np.nan
+    earlier = np.interp(minutes[is_last], minutes[is_first], values[is_first], period=DAY_MINUTES)
+    return np.median(values[is_last] - earlier)
 
 
 def check_limit(name, value, limit):

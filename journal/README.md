@@ -161,4 +161,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Running for months](soak.md)
 - [Faults in relay processes, replicas, deltas and idle links](faults-in-new-services.md)
 - [Checking 0.4.0 against its promises](independent-check.md)
+- [Checks that had been weakened](restored-checks.md)
 - [Overlapping the test stages](test-stages.md)

@@ -47,7 +47,7 @@ def test_commands_lead_from_a_simulation_to_controlled_equipment(tmp_path):
         [float(number.replace(",", "")) for number in re.search(pattern, text).groups()]
         for text in (output, PAGE_PATH.read_text())
     )
-    assert printed == pytest.approx(documented, rel=0.03)
+    assert printed == pytest.approx(documented, rel=0.02)
     assert printed[2] <= 481
 
     assert len(read_rows(hub / "prices.csv")) == 96

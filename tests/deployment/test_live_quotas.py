@@ -22,8 +22,8 @@ from tests.deployment.processes import TIMEOUT_S, Service, wait_until
 from tests.deployment.replicas import create_reader, read_blocks
 
 HOSTILE_KEY, HONEST_KEY = "cold-store/owner.key", "feeder/owner.key"
-# The validator's and the member's shares of it are each 1.6 times their quota's burst.
-FLOOD_BYTES = int(os.environ.get("GRIDQUORUM_FLOOD_MB", "4")) << 20
+# The validator's and the member's shares of it are each 2.8 times their quota's burst.
+FLOOD_BYTES = int(os.environ.get("GRIDQUORUM_FLOOD_MB", "7")) << 20
 
 
 class DiskFiller(Service):

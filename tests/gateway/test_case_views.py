@@ -52,6 +52,7 @@ def test_only_a_live_district_offers_to_read_a_violation_s_entries(is_live):
 
 
 def test_recording_prints_no_read_command_that_needs_its_validators(incident_api):
-    assert (cases := incident_api.get_json("v1/cases")["cases"])
+    cases = incident_api.get_json("v1/cases")["cases"]
+    assert cases
     commands = [case["commands"].get("read_entries", "") for case in cases]
     assert not [command for command in commands if GENESIS_FILE_NAME in command]

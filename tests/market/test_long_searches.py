@@ -8,6 +8,13 @@ from gridquorum.market.solve.search import open_round, reopen_search, save_searc
 from gridquorum.market.solve.search_state import Phase, Verdict
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from tests.market.linear_sites import LinearSites, SearchRun
+from tests.oracle.stressed_districts import StressedDistrict
+
+
+def test_price_that_drifts_with_the_rounding_of_held_rows_lets_the_search_end():
+    district = StressedDistrict(150005, 40)
+    district.driver.fault = "restarting"
+    assert max(district.driver.run_solve(district.change_inputs()).round_count for _ in range(5)) < 200
 
 
 @pytest.mark.parametrize("seed", [3, 4])

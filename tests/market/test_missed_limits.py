@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.settlement.positions import compute_shadow_prices
+from gridquorum.market.solve.correction_releases import RESERVE_DIVISORS
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.payloads import FeederRestriction
@@ -48,6 +49,9 @@ def test_limit_out_of_reach_is_relieved_and_then_reported():
     # The first attempt takes 2 s, and the set-points of the second change 3 s after it opens.
     reachable_kw = (LIMIT_KW * 305 + 100 * 595) / 900
     assert get_planned_flows_kw(district)[0] == pytest.approx(reachable_kw, abs=1.5)
+    # The correction keeps a part of the 900 kW of relief in reserve, so that its search can balance.
+    rest_kw = district.state.schedule.plan.correction.power_w[:GRID, 0].sum() / 1000
+    assert rest_kw == pytest.approx(100 + 900 / RESERVE_DIVISORS[0], abs=0.5)
     end = list_corrections(district)[-1]
     assert end.failure and not end.is_retried
     assert (end.failure.feeder_name, end.failure.imbalance_w) == ("feeder", pytest.approx(103_000, abs=3000))
@@ -60,8 +64,10 @@ def run_late_step(remaining_s):
     return list_imports_kw(run_until(district, 31, spacing_s=1))[1]
 
 
-def test_step_in_the_last_15_seconds_is_corrected():
-    assert run_late_step(15) <= LIMIT_KW + 1
+@pytest.mark.parametrize("remaining_s", [12, 13, 14, 15])
+def test_step_from_12_seconds_before_the_end_is_corrected(remaining_s):
+    """Without a correction the mean is 4 to 5 kW above the limit."""
+    assert run_late_step(remaining_s) <= LIMIT_KW
 
 
 @pytest.mark.parametrize("remaining_s", [9, 11])

@@ -32,8 +32,7 @@ def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s_if_a_retransmission_ta
         time_solves("pause", seed, validator_count, latency_ms=10, loss_share=0.02)[1]
         for seed in range(seed_count)
     ]
-    # One solve has about 14 rounds, too few to estimate the pace of 200.
-    assert 200 * fmean(solve.duration_ms / solve.round_count for solve in solves) < 60_000
+    assert 200 * max(solve.duration_ms / solve.round_count for solve in solves) < 60_000
 
 
 def measure_check_time_ms(seed):

@@ -58,12 +58,14 @@ def test_reported_batches_of_faulty_relays_leave_room_for_bids(create_cluster, m
     assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
 
 
+@pytest.mark.parametrize("has_default_quota", [False, True])
 @pytest.mark.parametrize("holder_count", range(1, 5))
 def test_faulty_relays_cannot_make_the_leader_send_more_than_they_do(
-    create_cluster, monkeypatch, holder_count
+    create_cluster, monkeypatch, holder_count, has_default_quota
 ):
     # A batch that another one overtakes has stale sequence numbers, and is charged to the shared quota.
-    monkeypatch.setattr(quotas, "SHARED_BURST_BYTES", quotas.BURST_BYTES)
+    if not has_default_quota:
+        monkeypatch.setattr(quotas, "SHARED_BURST_BYTES", quotas.BURST_BYTES)
     cluster = create_cluster(
         validator_count=7, min_round_count=12, adversaries={5: [Adversary], 6: [Adversary]}
     )
@@ -87,8 +89,12 @@ def test_faulty_relays_cannot_make_the_leader_send_more_than_they_do(
         if sender.index == 0 and isinstance(message, BatchMessage) and message.batch in batches
     ]
     assert len(served) <= holder_count * len(batches)
-    included = [batch for block in list_blocks(cluster) for batch in block.batches if batch in batches]
-    assert len(included) == (len(batches) if holder_count > cluster.committee.max_faulty else 0)
+    kept = [batch for block in list_blocks(cluster) for batch in block.batches]
+    is_expected = holder_count > cluster.committee.max_faulty
+    for batch in batches:
+        # The default quota may cut a batch, which then keeps its number.
+        numbers = [(item.relay, item.sequence) for item in kept if has_default_quota or item == batch]
+        assert numbers.count((batch.relay, batch.sequence)) == is_expected
     assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
 
 
