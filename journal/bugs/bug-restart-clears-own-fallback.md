@@ -10,4 +10,4 @@
 
 **Test.** `test_restarts_of_the_agent_and_the_charger_clear_no_fallback` and `test_others_leave_room_for_the_rating_of_a_charger_without_a_fallback` in `tests/chargers/test_fallbacks.py`.
 
-**Cost.** A default profile that is installed later stays. At the first contact, which includes the upgrade from 0.4.0, a charger still has no default for one round trip.
+**Cost.** A default profile that is installed later stays. At the first contact, which includes the upgrade from 0.4.0, a charger had no default for one round trip, until [a later fix](bug-first-contact-clears-fallback.md).

@@ -60,7 +60,7 @@ class ManualClock(SystemClock):
 class Charger:
     """`profiles` has each SetChargingProfile. `answer` is their status, or None for silence.
 
-    Like some real ones it has only stack level 0, and it holds an earlier system's default profile.
+    Like some real ones it has only stack level 0, and it holds an earlier system's default for connector 1.
     """
 
     def __init__(self, socket, clock):
@@ -69,6 +69,8 @@ class Charger:
         self.receiver = asyncio.create_task(self._receive_messages())
         self.unanswered_ids, self.has_earlier_default = [], True
         self.max_period_count, self.accepts_default, self.disconnects_after_clear = 2, True, False
+        self.max_stack_level, self.has_fallback, self.has_been_unlimited = "0", False, False
+        self.boots_before_clear = False
 
     def find_profile(self, purpose="TxProfile"):
         profiles = (item["csChargingProfiles"] for item in self.profiles[::-1])
@@ -77,6 +79,22 @@ class Charger:
     def get_limit(self, purpose="TxProfile"):
         profile = self.find_profile(purpose)
         return profile and profile["chargingSchedule"]["chargingSchedulePeriod"][0]["limit"]
+
+    def get_fallback(self):
+        """Return the default profile's first limit after any suspension."""
+        periods = self.find_profile("TxDefaultProfile")["chargingSchedule"]["chargingSchedulePeriod"]
+        return periods[0]["limit"] or periods[1 % len(periods)]["limit"]
+
+    def get_default_limit(self, time_ms):
+        schedule = self.find_profile("TxDefaultProfile")["chargingSchedule"]
+        start_s = datetime.datetime.fromisoformat(schedule.get("startSchedule", "2000-01-01T00Z")).timestamp()
+        periods = schedule["chargingSchedulePeriod"]
+        return [item for item in periods if start_s + item["startPeriod"] <= time_ms / 1000][-1]["limit"]
+
+    def get_highest_limit(self, time_ms):
+        """Return what the present vehicle or a new one could draw at `time_ms`."""
+        has_limit = self.find_profile() and time_ms < self.get_expiry_ms()
+        return max(self.get_limit() if has_limit else 0, self.get_default_limit(time_ms))
 
     def get_expiry_ms(self):
         return 1000 * datetime.datetime.fromisoformat(self.find_profile()["validTo"]).timestamp()
@@ -120,17 +138,35 @@ class Charger:
     async def send_power(self, power_kw):
         await self.send_sample({"value": str(power_kw), "measurand": "Power.Active.Import", "unit": "kW"})
 
+    async def _clear_defaults(self, message):
+        if self.boots_before_clear:
+            self.boots_before_clear = False
+            await self.socket.send_json([2, "boot", "BootNotification", {}])
+        criteria = message[3]
+        assert criteria["chargingProfilePurpose"] == "TxDefaultProfile"
+        connector_id, stack_level = criteria.get("connectorId"), criteria.get("stackLevel")
+        clears_earlier = self.has_earlier_default and connector_id in (None, 1) and not stack_level
+        clears_fallback = self.has_fallback and not connector_id and not stack_level
+        self.has_earlier_default &= not clears_earlier
+        self.has_fallback &= not clears_fallback
+        self.has_been_unlimited |= not (self.has_earlier_default or self.has_fallback)
+        status = "Accepted" if clears_earlier or clears_fallback else "Unknown"
+        await self.socket.send_json([3, message[1], {"status": status}])
+        if self.disconnects_after_clear:
+            await self.socket.close()
+
     async def _receive_messages(self):
         async for frame in self.socket:
             message = json.loads(frame.data)
             if message[0] != 2:
                 self._answers.put_nowait(message)
                 continue
+            if message[2] == "GetConfiguration":
+                key = {"key": "ChargeProfileMaxStackLevel", "readonly": True, "value": self.max_stack_level}
+                await self.socket.send_json([3, message[1], {"configurationKey": [key]}])
+                continue
             if message[2] == "ClearChargingProfile":
-                self.has_earlier_default &= message[3] != {"chargingProfilePurpose": "TxDefaultProfile"}
-                await self.socket.send_json([3, message[1], {"status": "Accepted"}])
-                if self.disconnects_after_clear:
-                    await self.socket.close()
+                await self._clear_defaults(message)
                 continue
             profile = message[3]["csChargingProfiles"]
             if (
@@ -141,6 +177,7 @@ class Charger:
                 await self.socket.send_json([3, message[1], {"status": "Rejected"}])
                 continue
             self.profiles.append(message[3])
+            self.has_fallback |= profile["chargingProfilePurpose"] == "TxDefaultProfile"
             if self.answer is None:
                 self.unanswered_ids.append(message[1])
             else:
@@ -176,6 +213,8 @@ class ChargerClient:
         for charger in chargers:
             await charger.send_boot()
         await wait_until(lambda: all(item.profiles for item in chargers))
+        profiles = [self._depot.chargers[item].default_profile for item in charger_ids] if self._depot else []
+        await wait_until(lambda: all(item.is_cleared is not None for item in profiles))
         return chargers
 
 

@@ -2,7 +2,8 @@
 
 import asyncio
 import random
-from dataclasses import dataclass
+from copy import copy
+from dataclasses import dataclass, field
 
 import pytest
 
@@ -11,10 +12,11 @@ from gridquorum.chargers.connector import Limit
 from gridquorum.chargers.depot import Depot, FleetLimits
 from gridquorum.chargers.power_meter import PowerMeter
 from gridquorum.chargers.samples import Sample
-from gridquorum.chargers.transactions import TransactionStore
+from gridquorum.chargers.transactions import DefaultProfile, TransactionStore
 from gridquorum.config.times import format_time
 
 FLEET_KW, CHARGER_KW, MINIMUM_KW, STEP_MS = 180.0, 100.0, 5.0, 10_000
+OVERRIDE_END_MS = 1_900_000_000_000
 NAMES = tuple("abcde")
 QUIRKS = ("none", "zero_power", "register_only", "lifetime_register", "low_sample")
 
@@ -26,6 +28,7 @@ class Plant:
     quirk: str
     vehicle_kw: float
     limit: Limit = Limit(0.0, 0)  # noqa: RUF009
+    default: DefaultProfile = field(default_factory=DefaultProfile)
     register_wh: float = 0.0
     status: str = ""
 
@@ -47,9 +50,27 @@ class Loop:
         for charger in self.depot.chargers.values():
             charger.disconnected_ms = None
 
+    def get_default_kw(self, name, time_ms):
+        profile = self.plants[name].default
+        if time_ms < profile.suspension_end_ms:
+            return 0.0
+        is_lowered = time_ms < profile.temporary_expiry_ms
+        return profile.temporary_kw if is_lowered else self.depot.chargers[name].fallback_kw
+
     def get_limit_kw(self, name, time_ms):
         limit = self.plants[name].limit
-        return limit.power_kw if time_ms < limit.expiry_ms else self.depot.chargers[name].fallback_kw
+        return limit.power_kw if time_ms < limit.expiry_ms else self.get_default_kw(name, time_ms)
+
+    def compute_worst_sum_kw(self):
+        """The agent may stop at this point, and any vehicle may be replaced by one at the default limit."""
+        times_ms = {self.time_ms}
+        for plant in self.plants.values():
+            times_ms |= {plant.limit.expiry_ms, plant.default.suspension_end_ms}
+        return max(
+            sum(max(self.get_limit_kw(name, time_ms), self.get_default_kw(name, time_ms)) for name in NAMES)
+            for time_ms in times_ms
+            if time_ms >= self.time_ms
+        )
 
     def sum_limits_kw(self, time_ms):
         return sum(self.get_limit_kw(name, time_ms) for name in NAMES)
@@ -68,7 +89,7 @@ class Loop:
             targets_kw[name], available_kw = share_kw, available_kw - share_kw
         return targets_kw
 
-    async def run_step(self, max_kw, has_outliers):
+    async def run_step(self, max_kw, has_outliers, is_settled):
         self.time_ms += STEP_MS
         for name, plant in self.plants.items():
             connector, power_kw = self.depot.connectors[name], self.get_power_kw(name)
@@ -84,20 +105,31 @@ class Loop:
             elif has_outliers and plant.quirk == "low_sample":
                 sample = sample._replace(power_kw=min(power_kw, 8.0))
             await self.depot.record_samples(connector, None, [sample])
+        self.depot.limit_fallbacks(Limit(max_kw, OVERRIDE_END_MS))
         for _ in range(3):
             self.depot.grant_limits(self.divide_power(max_kw), max_kw)
             for name in self.random.sample(NAMES, 4):
-                self.apply_limit(name, max_kw)
+                for apply_profile in self.random.sample([self.apply_limit, self.apply_default], 2):
+                    old_kw = self.sum_limits_kw(self.time_ms)
+                    if apply_profile(name):
+                        worst_kw = self.compute_worst_sum_kw()
+                        assert self.sum_limits_kw(self.time_ms) <= max(max_kw, old_kw) + 0.01
+                        assert worst_kw <= (max_kw if is_settled else FLEET_KW) + 0.02
 
-    def apply_limit(self, name, max_kw):
-        connector, old_kw = self.depot.connectors[name], self.sum_limits_kw(self.time_ms)
-        if (limit := connector.session.granted) != connector.session.accepted:
+    def apply_limit(self, name):
+        connector = self.depot.connectors[name]
+        if is_due := (limit := connector.session.granted) != connector.session.accepted:
             self.plants[name].limit = limit
             connector.record_acceptance(connector.session, limit, self.time_ms)
-        assert self.sum_limits_kw(self.time_ms) <= max(max_kw, old_kw) + 0.01
-        # The agent may stop at this point, and the profiles then expire.
-        for plant in self.plants.values():
-            assert self.sum_limits_kw(max(plant.limit.expiry_ms, self.time_ms)) <= FLEET_KW + 0.01
+        return is_due
+
+    def apply_default(self, name):
+        charger, old = self.depot.chargers[name], self.plants[name].default
+        profile = charger.default_profile
+        profile.temporary_kw, profile.temporary_expiry_ms = charger.temporary_fallback or (0.0, 0)
+        profile.suspension_end_ms = charger.suspension_end_ms
+        self.plants[name].default = copy(profile)
+        return profile != old
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -111,7 +143,7 @@ def test_limits_keep_the_maximum_and_follow_what_the_vehicles_take(tmp_path, see
             loop.plants[loop.random.choice(NAMES)].vehicle_kw = loop.draw_vehicle_kw()
             # Each vehicle has been tested by the last quarter of an hour.
             for step in range(90 * (len(NAMES) + 1)):
-                await loop.run_step(max_kw, has_outliers=step % 20 == 7)
+                await loop.run_step(max_kw, has_outliers=step % 20 == 7, is_settled=step >= 5)
                 assert step < 5 or loop.sum_limits_kw(loop.time_ms) <= max_kw + 0.01
                 assert loop.depot.list_problems() == []
                 powers_kw.append(sum(map(loop.get_power_kw, NAMES)))

@@ -2,13 +2,119 @@
 
 import asyncio
 
+import pytest
+
 from tests.chargers.support import OCPP
 from tests.chargers.test_ocpp import get_vehicles, run_depot, wait_for_problem
 from tests.chargers.test_quirks import send_override, start_charging
+from tests.known_bugs import mark_known_bug
 from tests.network.support import wait_until
 
 # Each fallback is 60 kW.
 EQUAL_SHARES = OCPP.replace("fallback_kw = 10", "")
+
+
+def assert_sum_holds(chargers, clock, max_w):
+    """It must hold whichever vehicles plug in, and also if the agent sends nothing more."""
+    for time_ms in range(clock.get_time_ms(), clock.get_time_ms() + 400_000, 1000):
+        assert sum(item.get_highest_limit(time_ms) for item in chargers) <= max_w + 10
+
+
+@pytest.mark.parametrize("override_kw", [None, 70])
+def test_vehicle_that_plugs_in_keeps_the_sum_within_the_fleets_limit(override_kw, tmp_path):
+    async def check(site, client):
+        a, b = await start_charging(client)
+        if override_kw:
+            send_override(site, client.clock, override_kw, duration_s=3600)
+            await a.wait_for_limit(1000 * override_kw)
+            await wait_until(lambda: a.get_fallback() == b.get_fallback() == 500 * override_kw)
+        assert_sum_holds([a, b], client.clock, 1000 * (override_kw or 120))
+        assert b.get_default_limit(a.get_expiry_ms()) == 500 * (override_kw or 120)
+        await a.stop_transaction()
+        await b.start_transaction()
+        await b.wait_for_limit(1000 * (override_kw or 100))
+        assert_sum_holds([b], client.clock, 1000 * (override_kw or 120))
+        assert a.get_default_limit(client.clock.get_time_ms()) == 0
+
+    run_depot(tmp_path, check, ocpp=EQUAL_SHARES)
+
+
+def test_renewal_that_stops_halfway_keeps_an_override(tmp_path):
+    async def check(site, client):
+        a, b = await client.boot_chargers("a", "b")
+        send_override(site, client.clock, 50, duration_s=3600)
+        await a.start_transaction()
+        await b.start_transaction("Parked")
+        await client.wait_for_acceptance("a", 50_000)
+        await client.wait_for_acceptance("b", 0)
+        await wait_until(lambda: a.get_fallback() == b.get_fallback() == 25_000)
+        profile_count, b.answer = len(b.profiles), None
+        client.clock.time_ms += 150_000
+        await wait_until(lambda: b.unanswered_ids)
+        await asyncio.sleep(0.3)
+        del b.profiles[profile_count:]
+        assert_sum_holds([a, b], client.clock, 50_000)
+
+    run_depot(tmp_path, check, ocpp="tags.Parked = { energy_kwh = 0, stay_hours = 1 }" + EQUAL_SHARES)
+
+
+def test_plan_and_limits_leave_room_for_a_vacant_charger_that_cannot_suspend_its_fallback(tmp_path):
+    async def check(site, client):
+        a, b = await client.boot_chargers("a", "b")
+        b.max_period_count = 1
+        await a.start_transaction()
+        await wait_until(lambda: any("'a' will lack" in item for item in site.get_status().warnings))
+        await wait_until(lambda: 55_000 <= (a.get_limit() or 0) <= 60_010)
+        assert_sum_holds([a, b], client.clock, 120_000)
+        assert site.get_status().problems == {}
+
+    run_depot(tmp_path, check, ocpp=EQUAL_SHARES)
+
+
+@mark_known_bug("journal/bugs/bug-new-vehicle-exceeds-fleet-limit.md")
+def test_vehicle_that_replaces_another_at_a_one_period_charger_keeps_the_sum(tmp_path):
+    async def check(site, client):
+        a, b = await client.boot_chargers("a", "b")
+        b.max_period_count = 1
+        await b.start_transaction("Slow")
+        await a.start_transaction()
+        await wait_until(lambda: (a.get_limit() or 0) > 90_000)
+        assert_sum_holds([a, b], client.clock, 120_000)
+
+    run_depot(tmp_path, check, ocpp=EQUAL_SHARES)
+
+
+def test_vehicle_of_an_unknown_transaction_gets_its_fallback_again(tmp_path):
+    async def check(site, client):
+        a, b = await start_charging(client)
+        await b.send_status("SuspendedEVSE")
+        await a.wait_for_limit(60_000)
+        client.clock.time_ms += 300_000
+        await wait_until(lambda: b.get_limit("TxDefaultProfile") == 60_000)
+
+    run_depot(tmp_path, check, ocpp=EQUAL_SHARES)
+
+
+@pytest.mark.parametrize("max_stack_level", ["0", "3", "many"])
+def test_clearing_an_earlier_default_profile_spares_the_fallback(max_stack_level, tmp_path):
+    async def check(site, client):
+        a = await client.connect_charger("a")
+        a.max_stack_level = max_stack_level
+        await a.send_boot()
+        await wait_until(lambda: a.has_fallback and not a.has_earlier_default)
+        assert a.has_been_unlimited == (max_stack_level == "many")
+
+    run_depot(tmp_path, check)
+
+
+def test_boot_during_the_clearing_starts_it_again(tmp_path):
+    async def check(site, client):
+        a = await client.connect_charger("a")
+        a.boots_before_clear = True
+        await a.send_boot()
+        await wait_until(lambda: client._depot.chargers["a"].default_profile.is_cleared)
+
+    run_depot(tmp_path, check)
 
 
 def test_charger_with_one_schedule_period_gets_an_overrides_fallback(tmp_path):
@@ -83,8 +189,9 @@ def test_others_leave_room_for_the_rating_of_a_charger_without_a_fallback(tmp_pa
 def test_others_leave_room_for_the_fallback_that_an_unreachable_charger_has_accepted(tmp_path):
     async def check(site, client):
         a, b = await start_charging(client)
+        b.max_period_count = 3
         send_override(site, client.clock, 40)
-        await wait_until(lambda: b.get_limit("TxDefaultProfile") == 20_000)
+        await wait_until(lambda: b.get_fallback() == 20_000)
         # A link makes one call at a time, so this profile follows the fallback's acceptance.
         await b.start_transaction("Slow")
         await wait_until(b.find_profile)
@@ -97,7 +204,7 @@ def test_others_leave_room_for_the_fallback_that_an_unreachable_charger_has_acce
         # It has 0.3 kWh. The rest of the override gives 3.2 kWh, and the 50 minutes after it 83.3 kWh.
         assert any("'a' will lack 13.2 kWh" in item for item in site.get_status().warnings)
         send_override(site, client.clock, 30, duration_s=1200)
-        await wait_until(lambda: a.get_limit("TxDefaultProfile") == 10_000)
+        await wait_until(lambda: a.get_fallback() == 10_000)
         await client.save_sessions()
 
     async def resume(site, client):

@@ -4,6 +4,7 @@ import asyncio
 import json
 import ssl
 
+import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import rsa
@@ -45,9 +46,9 @@ def test_override_limits_a_slow_vehicle_and_the_fallbacks(tmp_path):
         send_override(site, client.clock, 30)
         await a.wait_for_limit(30_000)
         send_override(site, client.clock, 12)
-        await wait_until(lambda: a.get_limit("TxDefaultProfile") == b.get_limit("TxDefaultProfile") == 6000)
-        _, later = b.find_profile("TxDefaultProfile")["chargingSchedule"]["chargingSchedulePeriod"]
-        assert later == {"startPeriod": 900, "limit": 10_000}
+        await wait_until(lambda: a.get_fallback() == b.get_fallback() == 6000)
+        end_ms = client.clock.get_time_ms() + 600_000
+        assert [a.get_default_limit(end_ms + offset_ms) for offset_ms in (-1, 0)] == [6000, 10_000]
 
     run_depot(tmp_path, check)
 
@@ -134,6 +135,25 @@ def test_unused_fields_a_placeholder_id_and_inlet_values_hide_no_power(tmp_path)
     run_depot(tmp_path, check)
 
 
+@pytest.mark.parametrize(("lag_s", "is_queued"), [(0, False), (180, False), (7200, False), (900, True)])
+def test_power_of_a_charger_with_a_slow_clock_is_used_unlike_a_queued_one(lag_s, is_queued, tmp_path):
+    async def check(site, client):
+        a, _ = await client.boot_chargers("a", "b")
+        await a.start_transaction(age_s=lag_s)
+        await wait_until(lambda: client._depot.connectors["a"].session.accepted)
+        stated_ms = client.clock.get_time_ms() - 1000 * lag_s
+        for _ in range(4):
+            client.clock.time_ms += 12_000 if is_queued else 31_000
+            stated_ms += 31_000
+            sample = {"timestamp": format_time(stated_ms), "sampledValue": [POWER | {"value": "33"}]}
+            await a.send_call(
+                "MeterValues", connectorId=1, transactionId=a.transaction_id, meterValue=[sample]
+            )
+        assert client._depot.connectors["a"].session.measured_kw == (None if is_queued else 33)
+
+    run_depot(tmp_path, check)
+
+
 def test_calls_that_are_all_refused_are_a_problem(tmp_path):
     async def check(site, client):
         a, _ = await start_charging(client)
@@ -187,10 +207,12 @@ def test_limit_above_its_fallback_is_renewed_after_those_below_theirs(tmp_path):
         await wait_until(lambda: b.unanswered_ids)
         await asyncio.sleep(0.3)
         assert a.get_expiry_ms() == expiry_ms
+        b.answer = "Accepted"
         await b.socket.send_json([3, b.unanswered_ids[0], {"status": "Accepted"}])
         await wait_until(lambda: a.get_expiry_ms() > expiry_ms)
 
-    run_depot(tmp_path, check, ocpp="tags.Parked = { energy_kwh = 0, stay_hours = 1 }" + OCPP)
+    ocpp = "tags.Parked = { energy_kwh = 0, stay_hours = 1 }" + OCPP.replace("fallback_kw = 10", "")
+    run_depot(tmp_path, check, ocpp=ocpp)
 
 
 def test_charger_with_only_the_rsa_cipher_suites_connects(tmp_path):

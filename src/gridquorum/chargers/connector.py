@@ -4,6 +4,7 @@ from collections import Counter, deque
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
+from gridquorum.chargers.clock_offset import ClockOffset
 from gridquorum.chargers.config import MIN_CURRENT_A, ChargerConfig
 from gridquorum.chargers.power_meter import MeanPower, PowerMeter
 from gridquorum.chargers.samples import Sample
@@ -40,6 +41,7 @@ class Session:
     # The time at which each earlier limit was replaced, and its power.
     past_limits: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=MAX_PAST_LIMIT_COUNT))
     meter: PowerMeter = field(default_factory=PowerMeter)
+    clock: ClockOffset = field(default_factory=ClockOffset)
     measured_kw: float | None = None
     # The highest power of the latest samples, as long as all have been far below the limit.
     low_power: MeanPower | None = None
@@ -72,23 +74,39 @@ class Connector:
         return self.session is not None and (self.session.is_above_limit or self.charger.refusal is not None)
 
     def get_fallback_kw(self, time_ms: int) -> float:
-        """Return the highest limit that may be in force without a TxProfile."""
+        """Return the highest limit that may be in force without a TxProfile or a suspension."""
         if (profile := self.charger.default_profile).is_missing:
             return self.max_kw
         return profile.temporary_kw if time_ms < profile.temporary_expiry_ms else self.charger.fallback_kw
 
+    def get_default_kw(self, time_ms: int) -> float:
+        """Return the highest limit that may be in force without a TxProfile."""
+        profile = self.charger.default_profile
+        is_suspended = time_ms < profile.suspension_end_ms and not profile.is_missing
+        return 0.0 if is_suspended else self.get_fallback_kw(time_ms)
+
     def get_limit_kw(self, time_ms: int) -> float:
         """Return the highest limit that may be in force."""
         if (session := self.session) is None:
-            return self.get_fallback_kw(time_ms)
+            return self.get_default_kw(time_ms)
         accepted, unconfirmed = (
             item if item is not None and time_ms < item.expiry_ms else None
             for item in (session.accepted, session.unconfirmed)
         )
         return max(
-            self.get_fallback_kw(time_ms) if accepted is None else accepted.power_kw,
+            self.get_default_kw(time_ms) if accepted is None else accepted.power_kw,
             0.0 if unconfirmed is None else unconfirmed.power_kw,
         )
+
+    @property
+    def needs_room_for_arrival(self) -> bool:
+        """Whether the others leave room for a vehicle that starts here at the default limit.
+
+        Without a default profile that would be its rating, and such chargers could stop the whole fleet.
+        """
+        if self.charger.default_profile.is_missing:
+            return False
+        return self.session is None or self.charger.accepts_suspension
 
     def compute_possible_kw(self, time_ms: int) -> float:
         """Return the power for which the other connectors must leave room."""
@@ -99,7 +117,13 @@ class Connector:
         if not charger.is_connected:
             # Its profile will expire, and a vehicle may start there unseen.
             return max(self.get_limit_kw(time_ms), self.get_fallback_kw(time_ms))
-        return self.get_limit_kw(time_ms) if session is not None or self.status == "Charging" else 0.0
+        limit_kw = self.get_limit_kw(time_ms) if session is not None or self.status == "Charging" else 0.0
+        return max(limit_kw, self.get_default_kw(time_ms) * self.needs_room_for_arrival)
+
+    def list_expiries_ms(self) -> list[int]:
+        """Return the times at which `compute_possible_kw` can rise without a message."""
+        profile, accepted = self.charger.default_profile, self.session.accepted if self.session else None
+        return [profile.suspension_end_ms, profile.temporary_expiry_ms, accepted.expiry_ms if accepted else 0]
 
     def record_acceptance(self, session: Session, limit: Limit, time_ms: int) -> None:
         old_kw = self.max_kw if session.accepted is None else self.get_limit_kw(time_ms)
@@ -114,11 +138,11 @@ class Connector:
         power = session.meter.add_sample(sample, self.max_kw, max(present_kw, self.min_kw))
         if session.transaction.start_wh is None and session.meter.register is not None:
             session.transaction.start_wh = session.meter.register.energy_wh
-        if power is None or time_ms - sample.time_ms > MAX_SAMPLE_AGE_MS:
+        if power is None or time_ms - sample.time_ms - session.clock.offset_ms > MAX_SAMPLE_AGE_MS:
             return
         # No connector delivers more, so a wrong unit cannot take the whole fleet's power.
         session.measured_kw = min(power.power_kw, MAX_POWER_PER_LIMIT * self.max_kw)
-        settling_start_ms = power.start_ms - settling_ms
+        settling_start_ms = power.start_ms + session.clock.offset_ms - settling_ms
         limits_kw = [present_kw, *(kw for end_ms, kw in session.past_limits if end_ms > settling_start_ms)]
         is_above_limit = power.power_kw > MAX_POWER_PER_LIMIT * max(limits_kw) + POWER_TOLERANCE_KW
         session.is_above_limit = is_above_limit and session.accepted is not None
@@ -127,7 +151,7 @@ class Connector:
         ):
             session.transaction.is_declining = False
         self._raise_vehicle_power(session.transaction, session.measured_kw, max(limits_kw))
-        if session.accepted is not None and settling_start_ms > session.transaction.start_ms:
+        if session.accepted is not None and power.start_ms - settling_ms > session.transaction.start_ms:
             self._lower_vehicle_power(session, power.power_kw, min(limits_kw), sample.time_ms, settling_ms)
 
     def record_status(self, status: str, status_ms: int, time_ms: int) -> None:
@@ -192,6 +216,10 @@ class Charger:
     fallback_refusal: str | None = None
     # A lower fallback, while an override or an outage of the fleet lasts.
     temporary_fallback: Limit | None = None
+    # Until this time it is asked to suspend its fallback, since other chargers use that power.
+    suspension_end_ms: int = 0
+    # Whether it has accepted its fallback only without a suspension, since its latest boot or connection.
+    has_refused_suspension: bool = False
     default_profile: DefaultProfile = field(default_factory=DefaultProfile)
     # Whether it has sent a meter value of its outlet, so that those of its inlet are not the vehicle's.
     has_outlet_values: bool = False
@@ -202,6 +230,10 @@ class Charger:
     @property
     def is_connected(self) -> bool:
         return self.disconnected_ms is None
+
+    @property
+    def accepts_suspension(self) -> bool:
+        return not self.has_refused_suspension and self.fallback_refusal is None
 
     def find_connector(self, number: int) -> Connector | None:
         return self.connectors[number - 1] if 1 <= number <= len(self.connectors) else None

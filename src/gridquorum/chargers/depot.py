@@ -48,6 +48,7 @@ class Depot:
                 charger.id, DefaultProfile()
             )
             profile.is_cleared = profile.is_cleared or None  # A failed request is repeated in each run.
+            charger.suspension_end_ms = profile.suspension_end_ms
         for name, transaction in store.transactions.items():
             if name in self.connectors:
                 connector, limit_kw = self.connectors[name], transaction.limit_kw
@@ -119,6 +120,8 @@ class Depot:
             return
         if transaction_id not in (None, session.transaction.id):
             samples = [item for item in samples if item.time_ms > session.transaction.start_ms]
+        if samples:
+            session.clock.add_message(max(item.time_ms for item in samples), time_ms)
         was_above_limit = session.is_above_limit
         for sample in samples:
             connector.record_sample(sample, time_ms, self.timeout_ms)
@@ -151,11 +154,13 @@ class Depot:
                 charger.temporary_fallback = Limit(power_kw, limit.expiry_ms)
 
     def compute_reserved_kw(self) -> float:
-        """Return the room that is kept for unreachable chargers at which no vehicle is known."""
+        """Return the room that is kept for the fallbacks of vacant connectors that cannot suspend them."""
         return sum(
             item.get_fallback_kw(self.get_time_ms())
             for item in self.connectors.values()
-            if item.session is None and self.is_unreachable(item.charger)
+            if item.session is None
+            if self.is_unreachable(item.charger)
+            or (item.needs_room_for_arrival and not item.charger.accepts_suspension)
         )
 
     async def save_sessions(self) -> None:

@@ -218,12 +218,11 @@ class OcppGateway:
         self._reported_samples[connector.name], transaction = sample, session.transaction
         energy_kwh = (sample.energy_wh - (transaction.start_wh or 0.0)) / 1000
         max_kwh = compute_max_session_kwh(connector.max_kw, time_ms - transaction.start_ms)
-        if time_ms - sample.time_ms > MAX_SAMPLE_AGE_MS or not 0 <= energy_kwh <= max_kwh:
+        age_ms = max(time_ms - sample.time_ms - session.clock.offset_ms, 0)
+        if age_ms > MAX_SAMPLE_AGE_MS or not 0 <= energy_kwh <= max_kwh:
             return vehicle
         power_kw = min(session.measured_kw or 0.0, connector.compute_possible_kw(time_ms))
-        return replace(
-            vehicle, delivered_kwh=energy_kwh + power_kw * max(time_ms - sample.time_ms, 0) / HOUR_MS
-        )
+        return replace(vehicle, delivered_kwh=energy_kwh + power_kw * age_ms / HOUR_MS)
 
 
 def _get_departure_ms(tag: TagConfig, arrival_ms: int, timezone: ZoneInfo) -> int:

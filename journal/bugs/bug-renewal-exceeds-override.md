@@ -1,0 +1,13 @@
+# A crash during a renewal let the chargers exceed an override
+
+**Found** by a model, from the code.
+
+**How it showed.** Under an override of 50 kW, one charger's limit of 50 kW was renewed while another had not answered. That one's limit of 0 expired first, and its fallback of 25 kW made 75.
+
+**Cause.** The renewal's order compared each limit with the permanent fallback of 60 kW, so 50 kW counted as a low limit.
+
+**Fix.** The expiry follows from the sum that the accepted profiles would have later, as for [a vehicle that plugs in](bug-new-vehicle-exceeds-fleet-limit.md).
+
+**Test.** `test_renewal_that_stops_halfway_keeps_an_override` in `tests/chargers/test_fallbacks.py`.
+
+**Cost.** None beyond that fix's.
