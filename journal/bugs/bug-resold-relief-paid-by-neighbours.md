@@ -20,5 +20,5 @@ The relief had been delivered by then, so the feeder's rent was negative, and al
 
 **Test.** `test_silent_site_gains_nothing_when_a_correction_trades_its_attributed_flow_back` in `tests/attacks/test_feeder_money.py`.
 
-**Still open.** `Redispatch` records only electricity, so the heat case of `test_deviation_that_a_later_correction_trades_back_counts_as_resold` is expected to fail. The same attack on a heat feeder was run with 11
-combinations of cards and durations. Only two of them had further corrections, and in those the pair lost 1 and 3, so no run has shown a gain from this omission.
+**Heat.** `Redispatch` at first recorded only electricity. It now records both markets, and `test_deviation_that_a_later_correction_trades_back_counts_as_resold` passes for each. The same attack on a heat feeder had been run with 11
+combinations of cards and durations. Only two of them had further corrections, and in those the pair lost 1 and 3, so no run had shown a gain from the omission.

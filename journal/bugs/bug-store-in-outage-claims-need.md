@@ -20,7 +20,7 @@ An outage without an expected return makes all intervals scarce, so the battery 
 [An earlier fix](bug-charging-store-claims-need.md) covered only a store without a load.
 
 ## Two failed attempts
-Both measured a site's moves around its median change in the scarce intervals, up to that median. Both were reverted, so the bug is open.
+Both measured a site's moves around its median change in the scarce intervals, up to that median. Both were reverted.
 
 | Attempt | Why it failed |
 | --- | --- |
@@ -32,4 +32,16 @@ The second attempt passed its test only because the test's outage had been exten
 A liar can send the same bids and show the same reading as the honest site. A rule that uses only these therefore excuses both or neither.
 Letting the meter confirm the site's lowest bid of any scarce interval was not built for that reason: a liar could bid honestly in one of them.
 
-**Tests:** `tests/market/test_honest_members.py`. `test_store_that_charges_during_the_outage_of_its_site_claims_no_need` has these numbers, and is an expected failure. `test_need_in_all_scarce_intervals_is_false_below_half` fails with the second attempt.
+## Fix
+The rule asked whether a bid was false, but not whether it had caused the failure. The hospital's 433 kW were liable only because the withdrawn supply left that much of 3 MW uncovered.
+Unconfirmed needs now count only if the solve would have balanced without all of them and without the power that counts as moved. The sites that withdrew pay the same parts as before.
+
+A liar gains nothing by this: it is excused only if another site's withdrawal, which is charged, would have failed the solve alone.
+The moved power has to count with the needs. Otherwise a liar that bids like a store could leave a few kW for a partner to withdraw, and pay nothing.
+
+**Cost.** One number in each claim. A claim from before the upgrade is charged as before.
+
+**Limit.** If the shortage is no larger than what the site's meter leaves unconfirmed, its bid has failed the solve, and it has the entries of a liar. It then pays.
+
+**Tests:** `tests/market/test_honest_members.py`: `test_store_that_charges_during_the_outage_of_its_site_claims_no_need` has these numbers, and `test_false_need_is_liable_unless_a_withdrawal_alone_fails_the_solve` the boundary.
+`test_need_in_all_scarce_intervals_is_false_below_half` fails with the second attempt.

@@ -32,7 +32,6 @@ from tests.attacks.payments import compute_payments
 from tests.attacks.provoked_corrections import ASKED_PRICE, ATTACKS, Attack, run_attack
 from tests.attacks.shells import add_shells
 from tests.attacks.test_money import PRICE_CAP, SCARCITY_CAP, TARIFF, run_district, sum_lines
-from tests.known_bugs import mark_known_bug
 from tests.market.district import District
 from tests.market.final_days import finalize_days
 from tests.market.metered_district import START, START_INTERVAL
@@ -242,15 +241,13 @@ def test_silent_site_gains_nothing_when_a_correction_trades_its_attributed_flow_
     assert (honest.costs - attacked.costs)[:2].sum() < 6 * ASKED_PRICE
 
 
-@pytest.mark.parametrize(
-    "market", [ELECTRICITY, pytest.param(HEAT, marks=mark_known_bug("only electricity is recorded"))]
-)
+@pytest.mark.parametrize("market", [ELECTRICITY, HEAT])
 def test_deviation_that_a_later_correction_trades_back_counts_as_resold(market):
     credit, rows_w = District().state.credit.ranges, np.zeros((3, 1, MARKET_COUNT), np.int64)
     rows_w[1, 0, market] = 300_000
     for row_w in rows_w:
         credit = record_redispatch(credit, 0, row_w, 0 * row_w, {})
-    assert credit.redispatches[0].compute_resold_w(rows_w[-1]).sum() == 300_000
+    assert credit.redispatches[0].compute_resold_w(rows_w[-1]).tolist() == rows_w[1].tolist()
 
 
 @pytest.mark.parametrize("name", ["site meter", "both meters", "real step", "limit meter, silent site"])

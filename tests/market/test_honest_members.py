@@ -30,7 +30,6 @@ from tests.attacks.test_money import (
     run_district,
     sum_lines,
 )
-from tests.known_bugs import mark_known_bug
 from tests.market import metered_district, plant_district
 from tests.market.final_days import finalize_days
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
@@ -112,7 +111,6 @@ def test_store_that_charges_for_a_scarce_interval_claims_no_need():
     assert claim.bids_w[:2].tolist() == [0, 80_000]
 
 
-@mark_known_bug("a store's move is hidden by its site's own outage, and counts as a false need")
 def test_store_that_charges_during_the_outage_of_its_site_claims_no_need():
     """Site 0 has a load of 1,000 kW and a store of 230 kW. Its generator and site 1 have failed."""
     district = start_district()
@@ -126,7 +124,22 @@ def test_store_that_charges_during_the_outage_of_its_site_claims_no_need():
     # Without a new schedule its agent stays near its row, so the store supplies in the first interval.
     network, metered_w = create_network(topology), bids_w[..., 1]
     liabilities = list_liabilities(network, claim, metered_w, rows_w[..., 0], rows_w[:, 1, 0], 10_000)
-    assert [item.site for item in liabilities if item.is_false] == []
+    assert liabilities == [(1, 1_000_000, False)]
+
+
+@pytest.mark.parametrize(
+    ("spare_kw", "moved_kw", "expected_sites"),
+    [(0, 0, [1]), (280, 0, [1]), (290, 0, [0]), (400, 0, [0]), (290, 300, [0, 1]), (280, 200, [1])],
+)
+def test_false_need_is_liable_unless_a_withdrawal_alone_fails_the_solve(spare_kw, moved_kw, expected_sites):
+    """Site 0 bids a false need of 1,000 kW, of which `moved_kw` count as moved. Site 1 withdraws 300 kW."""
+    network = create_network(topology := start_district().topology)
+    positions_w, bids_w, zeros_w = np.zeros((3, topology.site_count, 2), np.int64)
+    positions_w[1, 0], bids_w[0, 0] = -300_000, 1000 * (1000 - moved_kw)
+    vectors_w = bids_w[:, 0], positions_w[:, 0], positions_w[:, 0]
+    claim = Claim(0, 0, 0, 1000 * (1300 - spare_kw), *vectors_w, None, moved_w=1000 * moved_kw)
+    liabilities = list_liabilities(network, claim, zeros_w, positions_w, zeros_w[:, 0], 10_000)
+    assert [item.site for item in liabilities] == expected_sites
 
 
 @pytest.mark.parametrize(("used_percent", "expected_sites"), [(26, [0]), (49, [0]), (51, [])])

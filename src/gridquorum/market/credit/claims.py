@@ -45,6 +45,8 @@ class Claim(Record, frozen=True):
     # store. Only false needs are liable for it, and what `moving_sites` withdraw beyond their moves.
     is_secondary: bool = False
     moving_sites: tuple[int, ...] = ()
+    # The part of the imbalance that is missing from `bids_w`, since it counts as moved.
+    moved_w: int = 0
 
 
 class Liability(NamedTuple):
@@ -134,5 +136,9 @@ def list_liabilities(
     parts_w = np.diff(np.minimum(liable_w[sites].cumsum(), imbalance_w), prepend=0)
     # An imbalance within the tolerance fails no solve.
     parts_w *= parts_w.cumsum() - parts_w < excess_w
+    # Unconfirmed needs have not caused a failure that would have happened without all of them.
+    is_need = withdrawn_w == 0
+    if liable_w[is_need].sum() + claim.moved_w < excess_w:
+        parts_w *= ~is_need[sites]
     columns = (item[parts_w > 0].tolist() for item in (sites, parts_w, is_false[sites]))
     return list(map(Liability, *columns))

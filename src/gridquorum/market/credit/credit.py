@@ -103,6 +103,7 @@ def record_failure(
             failure.feeder,
             is_secondary,
             tuple(np.flatnonzero(rises_w[:, offset] * is_secondary).tolist()),
+            0 if is_secondary else int(rises_w[is_in_zone, offset].sum()),
         )
 
     claims = [create_claim(worst_offset, failure.imbalance_w, is_secondary=False)]

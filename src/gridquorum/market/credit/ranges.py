@@ -48,22 +48,24 @@ class Redispatch(Record, frozen=True):
     change_w: Annotated[Int64Array, BY_SITE]
     # By site with a `Correction.untraded_w`: the largest deviation from the sum of both that was projected.
     projected_w: dict[int, int] = field(default_factory=dict)
-    # By site: the largest deviation in electricity that a correction before the last one had traded.
-    largest_traded_w: dict[int, int] = field(default_factory=dict)
+    # By site, and then by market: the largest deviation that a correction before the last one had traded.
+    largest_traded_w: dict[int, tuple[int, ...]] = field(default_factory=dict)
 
     def compute_resold_w(self, scheduled_w: Int64Array) -> Int64Array:
-        """Return by site the part of `largest_traded_w` that later corrections have traded back."""
-        return self._subtract_used_w(self.largest_traded_w, scheduled_w[None])
+        """Return by site and market the part of `largest_traded_w` that later corrections traded back."""
+        largest_w = np.zeros_like(self.row_w)
+        for site, powers_w in self.largest_traded_w.items():
+            largest_w[site] = powers_w
+        return self._subtract_used_w(largest_w, scheduled_w[None])
 
     def compute_unused_relief(self, scheduled_w: Int64Array, metered_w: Int64Array) -> Int64Array:
         """Return by site the part of `projected_w` that is in neither its last row nor its metered mean."""
-        return self._subtract_used_w(self.projected_w, np.stack((scheduled_w, metered_w)))
+        projected_w = np.zeros_like(self.row_w)
+        projected_w[list(self.projected_w), ELECTRICITY] = list(self.projected_w.values())
+        return self._subtract_used_w(projected_w, np.stack((scheduled_w, metered_w)))[:, ELECTRICITY]
 
-    def _subtract_used_w(self, by_site_w: dict[int, int], means_w: Int64Array) -> Int64Array:
-        deviations_w = (means_w - self.row_w - self.change_w)[..., ELECTRICITY]
-        projected_w = np.zeros(len(self.row_w), np.int64)
-        projected_w[list(by_site_w)] = list(by_site_w.values())
-        signs = np.sign(projected_w)
+    def _subtract_used_w(self, projected_w: Int64Array, means_w: Int64Array) -> Int64Array:
+        deviations_w, signs = means_w - self.row_w - self.change_w, np.sign(projected_w)
         used_w = (deviations_w * signs).max(0).clip(0, np.abs(projected_w))
         return np.asarray(projected_w - signs * used_w)
 
@@ -196,12 +198,13 @@ def record_redispatch(
 ) -> Credit:
     """Add a correction that replaces `row_w` by the expected means plus `change_w`."""
     last = credit.redispatches.get(interval) or Redispatch(row_w, np.zeros_like(change_w))
-    traded_w, projected_w = (row_w - last.row_w - last.change_w)[:, ELECTRICITY], dict(last.projected_w)
+    traded_w, projected_w = row_w - last.row_w - last.change_w, dict(last.projected_w)
     for site, power_w in untraded_w.items():
-        projected_w[site] = max(projected_w.get(site, 0), int(traded_w[site]) + power_w, key=abs)
+        projected_w[site] = max(projected_w.get(site, 0), int(traded_w[site, ELECTRICITY]) + power_w, key=abs)
     largest_w = dict(last.largest_traded_w)
-    for site in np.flatnonzero(traded_w).tolist():
-        largest_w[site] = max(largest_w.get(site, 0), int(traded_w[site]), key=abs)
+    for site in np.flatnonzero(traded_w.any(1)).tolist():
+        pairs_w = zip(largest_w.get(site, (0,) * MARKET_COUNT), traded_w[site].tolist(), strict=True)
+        largest_w[site] = tuple(max(pair_w, key=abs) for pair_w in pairs_w)
     redispatch = Redispatch(last.row_w, last.change_w + change_w, projected_w, largest_w)
     return replace(credit, redispatches=credit.redispatches | {interval: redispatch})
 

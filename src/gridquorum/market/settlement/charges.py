@@ -232,7 +232,7 @@ def _settle_feeder_rents(
     adder = terms.plan.parameters.deviation_adder_micros_per_kwh
     premiums = compute_premiums(site_terms.prices, terms.reference_prices, adder)
     resold_w = read_rows(terms.resold_deviations_w, np.arange(network.site_count))
-    resales_micros = compute_values(resold_w * (np.arange(MARKET_COUNT) == ELECTRICITY), premiums).clip(0)
+    resales_micros = compute_values(resold_w, premiums).clip(0)
     deficit_nodes = (node for node, rent_micros in rents_micros.items() if rent_micros < 0)
     for node in sorted(deficit_nodes, key=lambda node: -len(tree.get_ancestors(node))):
         covered_micros = min(-rents_micros[node], max(int(covers_micros[node]), 0))

@@ -62,6 +62,7 @@ def _list_liabilities(
         frozen.feeder,
         frozen.is_secondary,
         frozen.moving_sites,
+        frozen.moved_w,
     )
     traded_w = read_rows(terms.plan.rows_w, sites)
     liabilities = list_liabilities(network, claim, metered_w, traded_w, corrected_w, frozen.tolerance_w)

@@ -56,6 +56,7 @@ class FrozenClaim(Record, frozen=True):
     feeder: int | None
     is_secondary: bool
     moving_sites: tuple[int, ...]
+    moved_w: int
     # Those that had left, so that the ledger itself held them at 0 in the failed solve.
     stopped_sites: tuple[int, ...]
     tolerance_w: int
@@ -84,7 +85,7 @@ class IntervalTerms(Record, frozen=True):
     projected_deviations: tuple[ProjectedDeviation, ...]
     # By site: the electricity that corrections have added to its row for its projected draw.
     traded_deviations_w: PackedTable
-    # By site: what they had added beyond that, and have traded back.
+    # By site and market: what they had traded beyond the last row, and have traded back.
     resold_deviations_w: PackedTable
     denials: tuple[Denial, ...]
     rulings: tuple[GapRuling, ...]
@@ -120,6 +121,7 @@ def freeze_claim(
         claim.feeder,
         claim.is_secondary,
         claim.moving_sites,
+        claim.moved_w,
         tuple(sorted(members.get_exited_sites(claim.first_interval))),
         members.parameters.balance_tolerance_w,
         members.parameters.billing.price_cap_micros_per_kwh,
@@ -190,7 +192,7 @@ def freeze_terms(
         else ()
     )
     traded_w = position.power_w - (redispatch.row_w + redispatch.change_w if redispatch else position.power_w)
-    resold_w = redispatch.compute_resold_w(position.power_w) if redispatch else 0
+    resold_w = redispatch.compute_resold_w(position.power_w) if redispatch else 0 * position.power_w
     terms = IntervalTerms(
         PlannedInterval(
             pack_table(position.power_w),
@@ -213,7 +215,7 @@ def freeze_terms(
         approved_peak_micros_per_kw,
         projected_deviations,
         pack_table(traded_w[:, [ELECTRICITY]].clip(0) * network.is_member[:, None]),
-        pack_table((resold_w * network.is_member)[:, None]),
+        pack_table(resold_w * network.is_member[:, None]),
         tuple(denials),
         tuple(rulings),
         tuple(claims),

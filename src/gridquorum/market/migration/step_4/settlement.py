@@ -3,7 +3,9 @@
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
+from gridquorum.market.core.packed_tables import PackedColumn, PackedTable
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_4.past_prices import recover_past_prices
@@ -11,7 +13,12 @@ from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices
 from gridquorum.market.reconciliation.day_validation import DayValidation
 from gridquorum.market.settlement.clearing import Clearing, Period
 from gridquorum.market.settlement.final_run import FinalRun, History
-from gridquorum.market.settlement.interval_terms import IntervalTerms, freeze_limit, update_digest
+from gridquorum.market.settlement.interval_terms import (
+    FrozenClaim,
+    IntervalTerms,
+    freeze_limit,
+    update_digest,
+)
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.settlement.penalties import FeeCounts, Penalties
 from gridquorum.market.settlement.settlement import Settlement
@@ -35,10 +42,7 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
         validation=_migrate_validation(days.run.validation),
         suspense=_migrate_suspense(days.run.suspense),
     )
-    terms = {
-        interval: update_digest(copy_record(item, IntervalTerms, limit=freeze_limit(members, interval)))
-        for interval, item in days.terms.items()
-    }
+    terms = {interval: _migrate_terms(members, interval, item) for interval, item in days.terms.items()}
     return copy_record(
         old.settlement,
         Settlement,
@@ -55,6 +59,17 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
         penalties=copy_record(old.settlement.penalties, Penalties, fee_counts=FeeCounts()),
         clearing=_migrate_clearing(old.settlement.clearing),
         invoices=migrate_invoices(old.settlement),
+    )
+
+
+def _migrate_terms(members: Members, interval: int, old: layout_4.IntervalTerms) -> IntervalTerms:
+    claims = tuple(copy_record(item, FrozenClaim, moved_w=abs(item.imbalance_w)) for item in old.claims)
+    resold_w = copy_record(old.resold_deviations_w, PackedTable)
+    # Rules 4 have recorded no resold heat.
+    resold_w = replace(resold_w, columns=(*resold_w.columns, PackedColumn(0)))
+    limit = freeze_limit(members, interval)
+    return update_digest(
+        copy_record(old, IntervalTerms, claims=claims, resold_deviations_w=resold_w, limit=limit)
     )
 
 
