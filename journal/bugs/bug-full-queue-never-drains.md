@@ -12,10 +12,10 @@ An agent cannot run without saving its state, so it delivers its queue for up to
 **Second fix.** Readings that must be signed again, after a wrong clock or a second copy of the meter, needed space for all their new versions, and a handover's proof for its file. Each old reading is now removed as soon as its new version is durable.
 The space for one write at a time is allocated as `reserve.*`, since another program can take blocks that are only left free. One staged file of all new versions was rejected: its reserve would grow with the queue.
 
-**Still open.** The reserve is freed before the write, so a program that keeps writing takes it. The money tester, a model, wrote every 10 ms: the service exited at each start, and delivered none of 51 readings in 100 s.
-A fix would overwrite allocated files and rename them, for the readings, the chain's tip, the clock's history and the handovers. Expected failure: `test_queue_gets_its_true_times_while_another_program_takes_all_freed_space`.
+**Third fix.** That reserve was freed before the write, so a program that keeps writing took it. The money tester, a model, wrote every 10 ms: the service exited at each start, and delivered none of 51 readings in 100 s.
+A write that finds the disk full now overwrites a reserve file and renames it (`config/disk_reserve.py`). The superseded file takes its place in the reserve, so any number of readings, tips and clock histories need no free block.
 
-**Limit.** A full copy-on-write file system can refuse even a removal. A directory of an earlier release gets its reserve at the first start with 256 KiB free.
+**Limit.** A full copy-on-write file system can refuse even a removal, and any file system a name for which the directory must grow. The first handover, and each that needs a further block, uses up one of the four files until 256 KiB are free. A directory of an earlier release gets its reserve at the first start with 256 KiB free.
 
 **Cost.** One `statvfs` per sample and status, 16 KiB for the proofs, and 128 KiB for the reserve.
 

@@ -12,10 +12,15 @@ import pytest
 
 from gridquorum.client import DistrictMonitor, Verifier
 from gridquorum.client.readings import SignedReading
+from gridquorum.config.disk_reserve import (
+    RESERVE_FILE_SIZE,
+    RESERVE_NAMES,
+    allocate_reserve,
+    replace_with_reserve,
+)
 from gridquorum.config.durable_files import ignore_full_disk
 from gridquorum.health.problems import ProblemCode
 from gridquorum.local_io import full_disk
-from gridquorum.local_io.disk_reserve import RESERVE_FILE_SIZE, RESERVE_NAMES
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.proof_store import HANDOVERS_NAME, SLOT_NAMES
 from gridquorum.local_io.reading_queue import RESERVED_BLOCK_COUNT, ReadingQueue
@@ -31,7 +36,6 @@ from tests.client.fake_ledger import create_key
 from tests.client.test_forks import GENESIS, create_proof
 from tests.client.test_proof_store import open_store, save_proofs
 from tests.deployment.founders import run_command
-from tests.known_bugs import mark_known_bug
 from tests.meter.test_first_queue import END_MINUTE, Gateway
 from tests.meter.test_service import bench as bench
 from tests.network.support import run_in_loop, wait_until
@@ -58,12 +62,12 @@ def test_queue_leaves_space_for_the_other_files_and_reports_that(tmp_path, resou
 def fill_disk(monkeypatch, directory, has_other_writer=False):
     """From now on, a file can be replaced only within the blocks and inodes that `directory` now uses.
 
-    With `has_other_writer`, each removed file reduces that capacity.
+    With `has_other_writer`, whatever is freed reduces that capacity, and no space is reported as free.
     """
 
     def measure_usage():
-        sizes = [path.stat().st_size for path in directory.rglob("*") if path.is_file()]
-        return len(sizes), sum(-(-size // 4096) for size in sizes)
+        sizes = {path.stat().st_ino: path.stat().st_size for path in directory.rglob("*") if path.is_file()}
+        return len(sizes), sum(-(-size // 4096) for size in sizes.values())
 
     capacities, replace_path, unlink_path = list(measure_usage()), os.replace, os.unlink
 
@@ -75,13 +79,17 @@ def fill_disk(monkeypatch, directory, has_other_writer=False):
         if any(map(operator.gt, measure_usage(), capacities)):
             raise FULL_DISK
         replace_path(source, destination)
+        if has_other_writer:
+            capacities[:] = measure_usage()
 
     monkeypatch.setattr(os, "replace", replace_within_capacity)
     if has_other_writer:
         monkeypatch.setattr(os, "unlink", unlink_and_reduce_capacity)
+        monkeypatch.setattr(os, "statvfs", lambda _: mock.Mock(f_bavail=0, f_files=0, f_frsize=4096))
 
 
-def test_queue_on_a_full_disk_is_renumbered_and_delivered(bench, monkeypatch):
+@pytest.mark.parametrize("has_other_writer", [False, True])
+def test_queue_on_a_full_disk_is_renumbered_and_delivered(has_other_writer, bench, monkeypatch):
     for name in ("first", "second"):
         bench.add_sample(service := bench.create_service(name))
         bench.drain(service)
@@ -89,8 +97,8 @@ def test_queue_on_a_full_disk_is_renumbered_and_delivered(bench, monkeypatch):
     for _ in range(QUEUED_COUNT):
         bench.add_sample(first)
     queued_count = first.get_status().queued_reading_count
-    fill_disk(monkeypatch, bench.directory / "first")
-    assert bench.drain(first) == []
+    fill_disk(monkeypatch, bench.directory / "first", has_other_writer)
+    assert bench.drain(first) == [ProblemCode.DISK_SPACE] * has_other_writer
     assert bench.reasons.count(None) == 2 + queued_count
 
 
@@ -106,7 +114,6 @@ def test_queue_on_a_full_disk_gets_its_true_times(tmp_path, monkeypatch):
     gateway.check_true_times(30)
 
 
-@mark_known_bug("journal/bugs/bug-full-queue-never-drains.md")
 def test_queue_gets_its_true_times_while_another_program_takes_all_freed_space(tmp_path, monkeypatch):
     gateway = Gateway(tmp_path, np.full(END_MINUTE, 6_000))
     service = gateway.start_service()
@@ -129,6 +136,25 @@ def test_handover_is_saved_on_a_full_disk_and_the_reserve_is_allocated_again(tmp
     save_proofs(tmp_path, handover := create_proof(5, 50, replaced_seat=0))
     assert decode((tmp_path / HANDOVERS_NAME).read_bytes(), Handovers) == (handover,)
     assert {(tmp_path / name).stat().st_size for name in RESERVE_NAMES} == {RESERVE_FILE_SIZE}
+
+
+@pytest.mark.parametrize("failing_call_index", range(3))
+def test_file_is_whole_after_a_crash_and_any_number_of_writes_on_a_full_disk(
+    failing_call_index, tmp_path, monkeypatch
+):
+    """The first call of `os.replace` finds the disk full. The two after it rename reserve files."""
+    allocate_reserve(tmp_path)
+    (path := tmp_path / "file").write_bytes(b"old")
+    fill_disk(monkeypatch, tmp_path, has_other_writer=True)
+    calls = [os.replace] * failing_call_index + [mock.Mock(side_effect=SystemExit)]
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(os, "replace", lambda *paths: calls.pop(0)(*paths))
+        replace_with_reserve(tmp_path, path, b"new")
+    assert path.read_bytes() == (b"new" if failing_call_index == 2 else b"old")
+    for size in range(3 * len(RESERVE_NAMES), 0, -1):
+        replace_with_reserve(tmp_path, path, bytes(size))
+        assert path.read_bytes() == bytes(size)
+        assert path.stat().st_nlink == 1
 
 
 def test_saving_a_proof_needs_no_further_space(tmp_path):

@@ -166,7 +166,7 @@ def test_lost_count_of_overflows_suspends_no_meter_that_signs_offline_for_hours(
     if write_count:
         writes = [reading_queue._write_files] * write_count + [mock.Mock(side_effect=OSError)]
         with monkeypatch.context() as patch, pytest.raises(ExceptionGroup):
-            patch.setattr(reading_queue, "_write_files", lambda files: writes.pop(0)(files))
+            patch.setattr(reading_queue, "_write_files", lambda *arguments: writes.pop(0)(*arguments))
             bench.runner.run(asyncio.wait_for(gateway.service.submit_readings(), 10))
         gateway = Gateway(bench, "empty")
     bench.drain(gateway.service)

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 
 from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
-from gridquorum.config.durable_files import PRIVATE_MODE, create_directory, lock_directory, replace_file
+from gridquorum.config.disk_reserve import replace_with_reserve
+from gridquorum.config.durable_files import create_directory, lock_directory
 from gridquorum.config.times import format_time
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.health.clock import BootClock
@@ -151,7 +152,7 @@ class ReadingChain:
             tip = replace(tip, sequence=reading.sequence, time_ms=reading.time_ms, digest=entry.digest)
             tip = replace(tip, registers_wh=reading.registers_wh, offsets_wh=get_offsets_wh(reading))
         self._tip = tip = replace(tip, key=self._key.public_key)
-        replace_file(self._path, encode_versioned_file(_KIND, tip), PRIVATE_MODE)
+        replace_with_reserve(self._path.parent, self._path, encode_versioned_file(_KIND, tip))
         return signed
 
 

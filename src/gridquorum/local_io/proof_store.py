@@ -9,15 +9,14 @@ from pathlib import Path
 from typing import Final
 
 from gridquorum.client import Verifier
+from gridquorum.config.disk_reserve import allocate_reserve, replace_with_reserve
 from gridquorum.config.durable_files import (
     PRIVATE_MODE,
     create_file,
     ignore_full_disk,
     read_slot,
-    replace_file,
     write_slot,
 )
-from gridquorum.local_io.disk_reserve import release_reserve
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.epochs import Handovers
@@ -57,8 +56,8 @@ class ProofStore:
             self._slot_paths.reverse()
 
     def _write_handovers(self, data: bytes) -> None:
-        with release_reserve(self._handovers_path.parent):
-            replace_file(self._handovers_path, data, PRIVATE_MODE)
+        replace_with_reserve(self._handovers_path.parent, self._handovers_path, data)
+        allocate_reserve(self._handovers_path.parent)
 
     def _load_slot(self, path: Path) -> tuple[int, int]:
         """Return the position of its proof; zeros without a valid one."""

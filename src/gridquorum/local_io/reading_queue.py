@@ -9,15 +9,16 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import filterfalse, groupby, islice
 from pathlib import Path
 from typing import Final
 
 from gridquorum.client import Client, SubmitResult
 from gridquorum.client.readings import CAUSE_BY_REASON, SignedReading
+from gridquorum.config.disk_reserve import allocate_reserve, remove_into_reserve, replace_with_reserve
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_directory
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
-from gridquorum.local_io.disk_reserve import allocate_reserve, release_reserve
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import parse_entry
@@ -38,14 +39,14 @@ _UNCHECKED_REASONS: Final = (Reason.REPLAY, Reason.FUTURE_READING)
 _logger: Final = logging.getLogger(__name__)
 
 
-def _write_files(files: dict[Path, bytes]) -> None:
+def _write_files(write_file: Callable[[Path, bytes], None], files: dict[Path, bytes]) -> None:
     for path, data in files.items():
-        replace_file(path, data, PRIVATE_MODE)
+        write_file(path, data)
 
 
-def _remove_files(paths: list[Path]) -> None:
+def _remove_files(state_directory: Path, paths: list[Path]) -> None:
     for path in paths:
-        path.unlink()
+        remove_into_reserve(state_directory, path)
 
 
 def _read_file(path: Path) -> SignedReading | None:
@@ -157,17 +158,22 @@ class ReadingQueue:
             paths_by_time[reading.time_ms if reading else None].append(path)
             readings += [reading] if reading else []
         readings.sort(key=lambda reading: (reading.time_ms, reading.sequence))
-        with release_reserve(self._directory.parent):
-            signed = sign_again(readings)
-            self._names.clear()
-            for time_ms, items in groupby(signed, lambda item: item.reading.time_ms):
-                self.add_readings(list(items))
-                self._disk.start_operation(_remove_files, paths_by_time[time_ms])
-            self._disk.start_operation(_remove_files, paths_by_time[None])
-            self._disk.start_operation(sync_directory, self._directory).result()
+        signed, state_directory = sign_again(readings), self._directory.parent
+        self._names.clear()
+        for time_ms, items in groupby(signed, lambda item: item.reading.time_ms):
+            self._add_files(list(items), partial(replace_with_reserve, state_directory))
+            self._disk.start_operation(_remove_files, state_directory, paths_by_time[time_ms])
+        self._disk.start_operation(_remove_files, state_directory, paths_by_time[None])
+        self._disk.start_operation(sync_directory, self._directory).result()
+        allocate_reserve(state_directory)
 
     def add_readings(self, readings: Sequence[SignedReading]) -> Future[None]:
         """The future is done when all are durable. None is submitted before that."""
+        return self._add_files(readings, partial(replace_file, mode=PRIVATE_MODE))
+
+    def _add_files(
+        self, readings: Sequence[SignedReading], write_file: Callable[[Path, bytes], None]
+    ) -> Future[None]:
         files = {}
         if not self._names:
             self._progress_s = time.monotonic()
@@ -177,7 +183,7 @@ class ReadingQueue:
                 files[self._directory / name] = entry.data
                 bisect.insort(self._names, name)
         self._changed.set()
-        return self._disk.start_operation(_write_files, files)
+        return self._disk.start_operation(_write_files, write_file, files)
 
     @contextmanager
     def defer_meter(self, key: PublicKey) -> Iterator[None]:

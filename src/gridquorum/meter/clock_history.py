@@ -12,10 +12,10 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
-from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_directory
+from gridquorum.config.disk_reserve import replace_with_reserve
+from gridquorum.config.durable_files import sync_directory
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.health.clock import read_boot_id
-from gridquorum.local_io.disk_reserve import release_reserve
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 
 # A smaller change of the clock's offset is jitter. Readings are further apart, so they keep their order.
@@ -88,6 +88,5 @@ class ClockHistory:
             sync_directory(self._path.parent)
 
     def _save_history(self, history: _History) -> None:
-        with release_reserve(self._path.parent):
-            replace_file(self._path, encode_versioned_file(_KIND, history), PRIVATE_MODE)
+        replace_with_reserve(self._path.parent, self._path, encode_versioned_file(_KIND, history))
         self._history = history
