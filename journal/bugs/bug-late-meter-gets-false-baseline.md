@@ -13,7 +13,7 @@
 **Cause.** That fix booked each site's metered mean as a trade, scaled down to keep the limits and to balance. A site without readings got its next row instead, so all three were scaled to 74%. The scaling counted as drift, which booked the baseline for good.
 The depot then sold power at the correction's price that it had never drawn. Heat draw without metered supply was likewise scaled to 0, and froze the baseline in the first block with readings. In process, a heat pump's site paid 11.25 instead of -13.47.
 
-**Options.** None of these was built.
+**Options.**
 
 | Option | Why not |
 | --- | --- |
@@ -21,8 +21,8 @@ The depot then sold power at the correction's price that it had never drawn. Hea
 | Wait until every site has a reading | One absent meter blocks the solve. A late one puts the step into the means, so the bills still depend on its delay. |
 | Revise the trade when the readings arrive | It changes provisional and final bills, statements and the checker, and there was no time to test that. |
 
-**Fix.** The baseline is removed, with its field in the bills.
+**Fix.** The baseline was removed in b7276c9c. It returned with the second option, and is booked only for a correction. A late meter then puts a part of the step into the means, which moves money only if their sum passes the limit.
 
-**Cost.** The older bug is open again: a step in such an interval starts no solve.
+**Cost.** A silent or coarse meter leaves such an interval uncorrected.
 
-**Test.** `tests/market/test_unplanned_intervals.py`, with these numbers.
+**Test.** `tests/market/test_unplanned_intervals.py`, for several delays and next rows.

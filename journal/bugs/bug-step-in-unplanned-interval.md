@@ -8,12 +8,20 @@
 
 **Options.** A correction amends the interval's rows, so it needs a baseline where there are none.
 
-| Baseline | Why not |
+| Baseline | Why, or why not |
 | --- | --- |
 | Rows of 0 | Every site would buy its whole load at the correction's price. |
 | The next interval's rows | A plant that is idle under local control would buy back supply that it has never sold. |
-| The metered mean so far | Built in 7aefb570 and 55062d77, and reverted because it [moved money between sites](bug-late-meter-gets-false-baseline.md). |
+| The metered mean so far | Built. It is scaled down to the limits, or the grid connection would pay for the relief. |
 
-**Still open.** A missed solve is less harmful than a wrong bill. A fix must separate the rows that a correction starts from, which are needed at once, from the trade that is billed, which can wait for all readings.
+**Fix.** `transition/baseline_rows.py` derives the baseline after each block's readings, and counts the interval's drift against it. It books both only if a correction is then due, so any other interval keeps its bill.
+No schedule shows that trade, so the bill states it for the site's statement.
 
-**Test.** `test_step_beyond_the_grid_limit_starts_a_solve_within_60_s` in `tests/market/test_late_solves.py`, an expected failure.
+The first version also booked a baseline for drift, and guessed the mean of a site without readings. That [moved money between sites](bug-late-meter-gets-false-baseline.md). A site trades each error of its baseline at the correction's price, so now every meter must have proved its mean.
+
+**Cost.** Until then, each block with readings counts all of the interval's spans again. A corrected interval still has no fees, so relief that a site does not deliver is only traded back.
+
+**Still open.** There is no baseline while a meter is silent or too coarse, or while the next interval has no schedule either, since a correction then has no schedule to amend. The sites' fallback limits are the only protection then.
+For an unread site, the bills would need a price of its own: with a baseline of 0 it pays the correction's price for its whole load, and two such sites that share the unexplained flow trade their errors with each other.
+
+**Tests.** `tests/market/test_unplanned_intervals.py`, with two expected failures.

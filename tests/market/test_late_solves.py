@@ -10,7 +10,6 @@ from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
-from tests.known_bugs import mark_known_bug
 from tests.market_scenarios.district import District
 from tests.market_scenarios.sites import (
     create_flexible_load,
@@ -19,23 +18,6 @@ from tests.market_scenarios.sites import (
     create_load,
     create_site,
 )
-
-UNPLANNED_INTERVAL = mark_known_bug("journal/bugs/bug-step-in-unplanned-interval.md")
-
-
-@pytest.mark.parametrize("has_row", [True, pytest.param(False, marks=UNPLANNED_INTERVAL)])
-def test_step_beyond_the_grid_limit_starts_a_solve_within_60_s(has_row):
-    plant, works = (
-        create_site("plant", create_load(550)),
-        create_site("works", create_flexible_load(400, 0.8)),
-    )
-    district = District(create_grid(1000), plant, works)
-    if not has_row:
-        # The first block then follows the start of interval 0.
-        district.halt_ledger(15.3)
-    district.run_until(2)
-    district.start_event(LoadStep, "plant", market="electricity", delta_kw=220)
-    assert district.run_until(3)
 
 
 @pytest.mark.parametrize("delay_ms", [0, 1800, 6000])

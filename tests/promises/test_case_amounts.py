@@ -66,8 +66,12 @@ def test_false_payout_block(district, site, error_micros):
     check_violation(district, plant_defect, f" blocks {blocked_micros}")
 
 
-def test_late_readings_of_an_unplanned_interval_add_no_drift(tmp_path):
-    """The contract is 0 in the first interval. The plant's readings of it and the next ones are late."""
+@pytest.mark.parametrize("delay_minute", [0, 2])
+def test_late_readings_of_an_unplanned_interval_add_no_drift(tmp_path, delay_minute):
+    """The contract is 0 in the first interval. The plant's readings of it and the next ones are late.
+
+    Those before `delay_minute` show the overload, which gives that interval a baseline.
+    """
     document = builders.build_document([builders.build_load(300)])
     document["sites"][GRID]["devices"][0]["max_import_kw"] = "contract"
     step = {"type": "load_step", "sites": ["plant"], "market": "electricity", "delta_kw": 60}
@@ -75,13 +79,14 @@ def test_late_readings_of_an_unplanned_interval_add_no_drift(tmp_path):
     cells = ["contract", 0, *[1000] * 191]
     rows = [[*row, str(cell)] for row, cell in zip(builders.build_rows(row_count=192), cells, strict=True)]
     district = RecordedDistrict(builders.build_scenario(tmp_path, document, rows))
-    district.run_until(2)
+    district.run_until(delay_minute)
     district.delayed_keys = {district.district.keys.sites[PLANT].meter.public_key}
     district.run_until(50)
     district.delayed_keys = set()
     district.run_until(65)
     first, second, *_, last = district.documents
-    assert first.summary.is_unplanned and not second.summary.is_unplanned
+    assert first.summary.is_unplanned == (first.bills[PLANT].baseline is None) == (delay_minute == 0)
+    assert not second.summary.is_unplanned
     assert first.bills[PLANT].is_estimated and not last.bills[PLANT].is_estimated
     assert district.judge_accounts().violations == {}
 
@@ -89,4 +94,11 @@ def test_late_readings_of_an_unplanned_interval_add_no_drift(tmp_path):
         account = ledger.get_header(last.height).outcome[7][0]
         account[0], account[3] = account[0] + 400, account[3] + 400
 
-    check_violation(district, plant_defect, "its meters show", "repaid")
+    def raise_baseline(_, documents):
+        documents[0].bills[PLANT].baseline[0][0] += 1000
+
+    # The drift of a corrected interval has a tolerance while its readings are incomplete.
+    if first.summary.is_unplanned:
+        check_violation(district, plant_defect, "its meters show", "repaid")
+    else:
+        check_violation(district, raise_baseline, "baseline that does not balance")

@@ -111,6 +111,13 @@ class FeederPrices(Record, frozen=True):
     shadow_prices_micros_per_kwh: tuple[int, ...]
 
 
+class Baseline(Record, frozen=True):
+    """A site's first trade in an interval that began without a schedule. Tuples are by market."""
+
+    power_w: tuple[int, ...]
+    prices_micros_per_kwh: tuple[int, ...]
+
+
 class Bill(Record, frozen=True):
     """Leaf 1 + site of a bills document. Pairs are by market; lines of amount 0 are left out."""
 
@@ -141,6 +148,7 @@ class Bill(Record, frozen=True):
     meters: tuple[BilledMeter, ...] | None = None
     # By market, or empty: the time at a measured interval's ends in which the row stands in for readings.
     extrapolated_ms: tuple[Counter, ...] = ()
+    baseline: Baseline | None = None
 
     @property
     def total_micros(self) -> int:

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import lines, wire
+from tests.promises.checker.positions import list_traded_intervals
 from tests.promises.checker.readings import ROUNDING_WH
 
 # A blackout needs this many sites below half of their rows.
@@ -33,8 +34,8 @@ class Bill(
     namedtuple(
         "Bill",
         "site interval scheduled_w metered_wh correction_wh is_estimated lines held deposit salt account "
-        "feeder_prices released_weight_qwh has_row cut_markets is_blackout meters extrapolated_ms",
-        defaults=(0, 0, b"", None, None, 0, False, (), False, None, ()),
+        "feeder_prices released_weight_qwh has_row cut_markets is_blackout meters extrapolated_ms baseline",
+        defaults=(0, 0, b"", None, None, 0, False, (), False, None, (), None),
     )
 ):
     @property
@@ -94,8 +95,25 @@ def check_waivers(ledger, documents, verdict):
             last_interval = (successor.time_ms - 60_000) // wire.INTERVAL_MS
             waived_intervals.update(range(header.time_ms // wire.INTERVAL_MS + 1, last_interval + 1))
     for document in documents:
+        if document.bills[0].baseline:
+            continue
         if document.summary.is_fee_waived and document.interval not in waived_intervals:
             verdict.fail("billed", f"interval {document.interval} waives its fees without a halt")
+
+
+def check_baselines(district, ledger, documents, verdict):
+    """A baseline balances at one ordinary price, in an interval that only corrections trade."""
+    plans = [solve for solve in ledger.solves.values() if not solve.is_correction]
+    for document in (item for item in documents if any(bill.baseline for bill in item.bills)):
+        rows_w, prices = np.array([bill.baseline for bill in document.bills]).swapaxes(0, 1)
+        errors = {
+            "beside a plan": any(document.interval in list_traded_intervals(ledger, item) for item in plans),
+            "that does not balance": abs(rows_w.sum(0)).max() > len(rows_w),
+            "at different prices": (prices != prices[0]).any(),
+            "at a scarce price": abs(prices).max() > district.scarcity_cap_micros_per_kwh,
+        }
+        for error in filter(errors.get, errors):
+            verdict.fail("billed", f"{document.name} has a baseline {error}")
 
 
 def check_bills(district, signed, positions, documents, timeline, verdict):

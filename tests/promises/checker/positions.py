@@ -65,6 +65,9 @@ class Positions(FinalValues):
         super().__init__()
         self._district, self.surcharges = district, Surcharges(district)
         self._summaries = {document.interval: document.summary for document in documents}
+        for document in documents:
+            if all(bill.baseline for bill in document.bills):
+                self._add_baseline(document)
         for solve in ledger.solves.values():
             leaves = ledger.get_schedule_leaves(solve.last_height) if solve.is_published else None
             # `balanced` reports a missing row.
@@ -83,6 +86,15 @@ class Positions(FinalValues):
             position.trades[-1].feeder_prices[feeder]
             if position.trades
             else np.array(position.prices_micros_per_kwh)
+        )
+
+    def _add_baseline(self, document):
+        """No schedule shows this trade; see `check_baselines`."""
+        rows_w, site_prices = np.array([bill.baseline for bill in document.bills]).swapaxes(0, 1)
+        traded_micros, prices = rows_w * site_prices // wire.QWH_PER_KWH, site_prices[0].tolist()
+        is_cut, shift_w = np.zeros(rows_w.shape, bool), np.zeros(2, np.int64)
+        self[document.interval] = Position(
+            rows_w, rows_w, traded_micros, site_prices, is_cut, prices, shift_w, prices
         )
 
     def _add_schedule(self, ledger, solve, summary, rows):

@@ -106,6 +106,7 @@ def check_accounts(district, ledger, signed, documents, days, timeline, verdict)
     positions, meters = Positions(district, ledger, documents), signed.meters
     unruled_documents, unruled_days = signed.select_unruled(documents), signed.select_unruled(days)
     bills.check_waivers(ledger, documents, verdict)
+    bills.check_baselines(district, ledger, documents, verdict)
     bills.check_bills(district, signed, positions, documents, timeline, verdict)
     bills.check_settlement_order(district, ledger, verdict)
     denials.check_surcharges(district, positions, documents, verdict)

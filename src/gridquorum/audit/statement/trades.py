@@ -10,7 +10,12 @@ from gridquorum.audit.statement.records import BilledInterval, Trade
 from gridquorum.market.core.arithmetic import ZERO_PAIR
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.settlement.late_corrections import cancel_late_trade, record_delay
-from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
+from gridquorum.market.settlement.positions import (
+    Position,
+    create_baseline_position,
+    create_empty_position,
+    trade_plan,
+)
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices, get_scarcity_cap
 from gridquorum.market.settlement.uncertified_trades import mark_trades, revert_trades
 from gridquorum.market.topology.feeder_tree import FeederTree
@@ -38,7 +43,13 @@ def iterate_positions(
     # Those before each interval's latest trade. A provisional trade's cap is taken back with that trade.
     earlier_caps: dict[int, Int64Array] = {}
     no_caps = np.zeros((1 + len(levels), MARKET_COUNT), np.int64)
-    positions: dict[int, Position] = {}
+    positions = {
+        bill.interval: create_baseline_position(
+            np.array([item.power_w], np.int64), item.prices_micros_per_kwh
+        )
+        for _, _, bill in intervals
+        if (item := bill.baseline) is not None
+    }
     trades = list(reversed(trades))
     for height, summary, bill in intervals:
         # A correction begins one interval before the plans that it follows.

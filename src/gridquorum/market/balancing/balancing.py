@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.balancing import drift as drift_rules
 from gridquorum.market.balancing.drift import Drift
+from gridquorum.market.balancing.drift_trigger import reset_trigger
 from gridquorum.market.balancing.flow_errors import FlowErrors, create_flow_errors, record_flow_errors
 from gridquorum.market.balancing.span_parts import RowReader, SpanParts, divide_spans
 from gridquorum.market.core.arithmetic import ZERO_PAIR
@@ -136,6 +137,19 @@ def count_spans(inputs: BalancingInput, spans: Int64Array, time_ms: int) -> Bala
         topology, drift, metering.table, spans, parts, positions, flagged_sites, time_ms
     )
     return replace(balancing, drift=drift)
+
+
+def count_baseline_drift(inputs: BalancingInput, spans: Int64Array, time_ms: int) -> Balancing:
+    """The current interval has just got its first rows. `spans` are all that the members have in it."""
+    topology, drift, positions = inputs.topology, inputs.balancing.drift, inputs.positions
+    thresholds_qwh = drift_rules.compute_thresholds_qwh(topology, positions[drift.interval].draw_w)
+    drift = replace(drift, trigger=reset_trigger(drift.trigger, thresholds_qwh))
+    parts = divide_spans(spans, inputs.list_row_intervals(), inputs.read_rows)
+    flagged_sites = get_flagged_sites(inputs.credit.cases)
+    drift = drift_rules.count_drift(
+        topology, drift, inputs.metering.table, spans, parts, positions, flagged_sites, time_ms
+    )
+    return replace(inputs.balancing, drift=drift)
 
 
 def _record_backlogs(topology: Topology, balancing: Balancing, spans: Int64Array, time_ms: int) -> Balancing:

@@ -92,8 +92,6 @@ def begin_interval(topology: Topology, drift: Drift, interval: int, positions: P
         max_carry_qwh = MAX_CARRY_INTERVAL_COUNT * _get_shift_cap_w(topology, draw_w, market)
         kept_qwh = clip_magnitude(account.carried_qwh, max_carry_qwh)
         accounts.append(_write_off(account, account.carried_qwh - kept_qwh))
-    share_ppm, min_qwh = topology.parameters.drift_threshold_ppm, _get_min_drift_qwh(topology)
-    thresholds_qwh = tuple(max(power_w * share_ppm // PPM, min_qwh) for power_w in draw_w)
     zeros = np.zeros_like(used_qwh)
     offsets_w = {key: item for key, item in drift.corrected_rows.offsets_w.items() if key in positions}
     return replace(
@@ -105,9 +103,14 @@ def begin_interval(topology: Topology, drift: Drift, interval: int, positions: P
         planned_qwh=zeros,
         earlier_used_qwh=earlier,
         used_qwh=np.sum(earlier, axis=0),
-        trigger=drift_trigger.reset_trigger(drift.trigger, thresholds_qwh),
+        trigger=drift_trigger.reset_trigger(drift.trigger, compute_thresholds_qwh(topology, draw_w)),
         corrected_rows=CorrectedRows(offsets_w),
     )
+
+
+def compute_thresholds_qwh(topology: Topology, draw_w: Sequence[int]) -> tuple[int, ...]:
+    share_ppm, min_qwh = topology.parameters.drift_threshold_ppm, _get_min_drift_qwh(topology)
+    return tuple(max(power_w * share_ppm // PPM, min_qwh) for power_w in draw_w)
 
 
 def count_drift(

@@ -179,6 +179,7 @@ def bill_interval(
         days=days,
         clearing=clearing,
         positions={key: item for key, item in old.positions.items() if key != interval},
+        baseline_positions={key: item for key, item in old.baseline_positions.items() if key != interval},
         penalties=replace(old.penalties, due_micros={}, surcharges_micros={}),
         invoices=replace(old.invoices, due_micros=None),
         price_history=price_history,

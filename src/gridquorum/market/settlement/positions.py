@@ -163,6 +163,17 @@ def create_empty_position(site_count: int, prices: tuple[int, ...]) -> Position:
     return Position(zeros, zeros, prices, prices, prices, prices, ZERO_PAIR, {}, first_prices=prices)
 
 
+def create_baseline_position(rows_w: Int64Array, prices: tuple[int, ...]) -> Position:
+    """Return the position of sites that have bought `rows_w` at `prices`, without promising them."""
+    return replace(
+        create_empty_position(len(rows_w), prices),
+        packed_power_w=pack_array(rows_w),
+        packed_traded_micros=pack_array(compute_values(rows_w, np.array(prices, np.int64))),
+        row_count=len(rows_w),
+        is_fee_waived=True,
+    )
+
+
 def compute_shadow_prices(tree: FeederTree, plan: Plan) -> Int64Array:
     """Return the district's prices, and then those of each feeder in `plan.premiums`."""
     nodes = [ROOT, *(get_node(feeder) for feeder, _ in plan.premiums)]

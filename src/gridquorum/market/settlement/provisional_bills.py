@@ -19,7 +19,7 @@ from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.market.topology.limit_flows import apply_net_sum
 from gridquorum.protocol.billed_meters import BilledMeter
-from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, Line
+from gridquorum.protocol.bills import Baseline, Bill, BillsSummary, FeederPrices, Line
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 
@@ -93,8 +93,15 @@ def write_bills(
         run.is_blackout.tolist(),
         map(_describe_due_meters(old.days, site_count).get, range(site_count)),
         map(by_site_ms.get, range(site_count), repeat(())),
+        _list_baselines(old.baseline_positions.get(old.unsettled_interval), site_count),
     )
     return list(bills)
+
+
+def _list_baselines(position: Position | None, site_count: int) -> list[Baseline | None]:
+    if position is None:
+        return [None] * site_count
+    return [Baseline(tuple(row_w), position.prices_micros_per_kwh) for row_w in position.power_w.tolist()]
 
 
 def _list_feeder_prices(position: Position, tree: FeederTree) -> list[FeederPrices | None]:

@@ -80,6 +80,8 @@ class Settlement(Record, frozen=True):
     peaks: dict[int, MonthPeak] = field(default_factory=dict)
     final_bills: FinalBillsLog = FinalBillsLog()
     invoices: UtilityInvoices = field(default_factory=UtilityInvoices)
+    # By unsettled interval: its position before any plan, which no schedule shows; see `baseline_rows.py`.
+    baseline_positions: dict[int, Position] = field(default_factory=dict)
 
     @property
     def unsettled_interval(self) -> int:

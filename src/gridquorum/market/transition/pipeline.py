@@ -16,6 +16,7 @@ from gridquorum.market.solve.round_views import RoundViews
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve.triggers import expedite_due_solve, start_due_solve
 from gridquorum.market.state import State
+from gridquorum.market.transition.baseline_rows import book_due_baseline
 from gridquorum.market.transition.changes import apply_changes, apply_recovery
 from gridquorum.market.transition.day_end import advance_final_run
 from gridquorum.market.transition.declaration_entries import apply_declarations
@@ -54,6 +55,7 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     state = _extend_secret(state, entries)
     if entries.readings is not None:
         state = apply_block_readings(state, block, entries.readings, findings)
+        state = book_due_baseline(state, block.time_ms)
     state = _record_bid_flags(state, block, findings, parent_solve)
     state = _record_verdicts(state, block, signed, findings)
     # Bills and changes of membership wait for a solve, whose rounds are the critical path.

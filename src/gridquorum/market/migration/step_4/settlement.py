@@ -59,6 +59,7 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
         penalties=copy_record(old.settlement.penalties, Penalties, fee_counts=FeeCounts()),
         clearing=_migrate_clearing(old.settlement.clearing),
         invoices=migrate_invoices(old.settlement),
+        baseline_positions={},
     )
 
 
