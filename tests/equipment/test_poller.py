@@ -144,26 +144,46 @@ def test_bus_that_another_driver_closes_while_it_connects_is_unreachable():
 
 
 @pytest.mark.parametrize(
-    "silent_count", [13, pytest.param(14, marks=mark_known_bug("journal/bugs/bug-silent-units-stall-bus.md"))]
+    ("silent_count", "kind"),
+    [
+        (13, "store"),
+        (40, "meter"),
+        (40, "solar"),
+        pytest.param(14, "store", marks=mark_known_bug("journal/bugs/bug-silent-units-stall-bus.md")),
+    ],
 )
-def test_units_that_fall_silent_together_delay_no_write_beyond_its_revert_timeout(silent_count):
-    """The test counts the timeouts before the write, and waits for none."""
+def test_units_that_fall_silent_together_delay_no_write_beyond_its_revert_timeout(silent_count, kind):
+    """The test counts the timeouts before the write. The unit that answers has a poll before that."""
     config, unit_ids = msgspec.convert({"type": "sunspec", "host": "unused"}, SunSpecEquipmentConfig), []
+    other_ids, silent_ids = range(2, 2 + silent_count), set()
 
     async def send_request(*_, device_id, **__):
         unit_ids.append(device_id)
-        await asyncio.sleep(0)
-        if device_id > 1:
+        if device_id in silent_ids:
+            await asyncio.sleep(0.01)
             raise UnreachableError("no response")
+        return SimpleNamespace(registers=[0])
+
+    async def poll_and_write(bus):
+        for _ in range(10):
+            await bus.read_registers(1, "holding", range(1))
+        await bus.write_registers(1, 6, 0, [1])
 
     async def write_after_reads():
         bus = ModbusBus(config)
         bus._send_request = send_request
-        reads = (bus.read_registers(2 + index, "holding", range(1)) for index in range(silent_count))
-        await asyncio.gather(*reads, bus.write_registers(1, 6, 0, [1]), return_exceptions=True)
+        bus.solar_ids.update(other_ids if kind == "solar" else ())
+        for unit_id in [1] if kind == "meter" else [1, *other_ids]:
+            await bus.write_registers(unit_id, 6, 0, [1])
+        unit_ids.clear()
+        silent_ids.update(other_ids)
+        reads = (bus.read_registers(item, "holding", range(1)) for item in other_ids)
+        await asyncio.gather(*reads, poll_and_write(bus), return_exceptions=True)
 
     asyncio.run(write_after_reads())
-    renewal_s = config.revert_timeout_s / WRITES_PER_TIMEOUT + unit_ids.index(1) * config.timeout_s
+    assert sorted(unit_ids) == [1] * 11 + list(other_ids)
+    timeout_count = len(unit_ids) - unit_ids[::-1].index(1) - 11
+    renewal_s = config.revert_timeout_s / WRITES_PER_TIMEOUT + timeout_count * config.timeout_s
     assert renewal_s <= config.revert_timeout_s
 
 

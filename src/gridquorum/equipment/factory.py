@@ -65,6 +65,8 @@ def _create_modbus_drivers(
                 raise InputError(
                     f"{source}: [{first_name}] and [{name}] share {config.endpoint}, so `{key}` must be equal"
                 )
+        if role_names.get(name) == "pv":
+            bus.solar_ids.add(config.unit_id)
         if isinstance(config, ModbusConfig | ModbusEquipmentConfig):
             drivers[name] = ModbusDriver(config, bus)
         else:

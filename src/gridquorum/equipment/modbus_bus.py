@@ -30,6 +30,9 @@ _GATEWAY_EXCEPTION_CODES: Final = (10, 11)
 SILENT_FAILURE_COUNT: Final = 3
 # A Modbus TCP connection that has worked is replaced after this many timeouts in a row.
 MAX_TIMEOUT_COUNT: Final = 2
+# After a unit's first failure, the link is left to more urgent units for at most this long.
+MAX_PRIORITY_PAUSE_S: Final = 1.0
+_READ_RANK: Final = 2
 # RTU frames are separated by 3.5 characters of 11 bits, and by at least the second value.
 FRAME_GAP_BITS: Final = 38.5
 MIN_FRAME_GAP_S: Final = 0.00175
@@ -52,6 +55,11 @@ class ModbusBus:
         self._request_end_s = self._retry_s = 0.0
         # Since the connection's latest response. None before its first.
         self._timeout_count: int | None = None
+        # The units that take set-points, and those that are solar plant, which falls silent together at dusk.
+        self._written_ids: set[int] = set()
+        self.solar_ids: set[int] = set()
+        # The number of failures of units that had answered until then, and the latest one's duration.
+        self._first_failure_count, self._first_failure_s = 0, 0.0
 
     async def read_registers(self, unit_id: int, table: RegisterTable, addresses: range) -> list[int]:
         request = f"{table} registers {addresses[0]} to {addresses[-1]}"
@@ -64,6 +72,7 @@ class ModbusBus:
     async def write_registers(self, unit_id: int, function: int, address: int, words: list[int]) -> None:
         """`function` is the one for a single register, since several always need function 16."""
         request = f"the write of registers {address} to {address + len(words) - 1}"
+        self._written_ids.add(unit_id)
         if function == 6 and len(words) == 1:
             await self._execute(request, unit_id, "write_register", address, words[0])
         else:
@@ -89,14 +98,34 @@ class ModbusBus:
                 await locks.enter_async_context(self._retry_lock)
                 if 0 in self._failure_counts.values():
                     await _sleep_until(self._retry_s)
-            await locks.enter_async_context(self._lock)
+            await self._acquire_bus(unit_id)
+            locks.callback(self._lock.release)
             start_s, self._failure_counts[unit_id] = time.monotonic(), 0
             try:
                 return await self._send_request(request, method, *arguments, device_id=unit_id, **options)
             except UnreachableError:
                 self._failure_counts[unit_id] = failure_count + 1
                 self._retry_s = 2 * time.monotonic() - start_s
+                if not failure_count:
+                    self._first_failure_count += 1
+                    self._first_failure_s = time.monotonic() - start_s
                 raise
+
+    async def _acquire_bus(self, unit_id: int) -> None:
+        """When a unit falls silent, so may those that wait, so they let more urgent units pass."""
+        while True:
+            failure_count = self._first_failure_count
+            await self._lock.acquire()
+            answering_ids = (item for item in self._written_ids if not self._failure_counts.get(item))
+            rank_gap = self._get_rank(unit_id) - min(map(self._get_rank, answering_ids), default=_READ_RANK)
+            if self._first_failure_count == failure_count or rank_gap <= 0:
+                return
+            self._lock.release()
+            await asyncio.sleep(rank_gap * min(self._first_failure_s, MAX_PRIORITY_PAUSE_S))
+
+    def _get_rank(self, unit_id: int) -> int:
+        """The lowest is the most urgent."""
+        return int(unit_id in self.solar_ids) if unit_id in self._written_ids else _READ_RANK
 
     async def _send_request(self, request: str, method: str, *arguments: object, **options: object) -> Any:
         await _sleep_until(self._request_end_s + self._frame_gap_s)
