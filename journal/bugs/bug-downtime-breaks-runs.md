@@ -14,6 +14,14 @@ Letting every first poll decide needs no record, but a restart within the timeou
 
 **Cost.** The record is saved with each write to running plant, every 20 s by default. A batch that has finished under its own control after its timeout gets another run.
 
-**Still open.** A store, zone or windowed load is still assumed to have followed its plan, until it reports its state.
+## Stores, zones and windowed loads
 
-**Expected failure.** `test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later` in `tests/site/test_issued_states.py`.
+**How it showed.** A shiftable load of 100 kWh whose hour fell into a downtime got none of its energy.
+
+**Fix.** With each write, the record keeps the modelled state and the end of the revert timeout. A poll after that projects the state from there: along the written set-point, and then along the polled power. A later report replaces that start. Correcting the stored plan backwards was not possible, since the issued set-points are kept only as long as a measurement can be dated.
+
+One poll says little about a thermostat. Its full power for ten hours would put a freezer far below its band, so a zone's own power takes it to the band's edge at most.
+
+**Test.** `test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later` and the three tests after it in `tests/site/test_issued_states.py`.
+
+**Cost.** The record is saved with each write of a power other than 0, unless the device's state is polled. The device's own control is only estimated: a zone whose thermostat is off at the poll counts as off throughout.

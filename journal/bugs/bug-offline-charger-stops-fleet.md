@@ -10,4 +10,4 @@
 
 **Test.** `test_others_leave_room_for_the_fallback_that_an_unreachable_charger_has_accepted` in `tests/chargers/test_fallbacks.py`.
 
-**Cost.** For the first `timeout_s` without a link, the set-points still publish the whole override. The plan keeps the present room for all intervals, so it counts on too much for the time after the override, until that has ended.
+**Cost.** For the first `timeout_s` without a link, the set-points still publish the whole override. The plan kept the present room for all intervals, until [a later fix](bug-override-hides-later-reserve.md).

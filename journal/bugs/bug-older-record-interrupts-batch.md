@@ -12,6 +12,12 @@
 
 **Cost.** None.
 
-**Still open.** The copy's set-points apply until the first row is read, since an older copy and a restart look the same until then. A site that has been held since before the row in force has no such evidence.
+## Before the first row, and after held rows
 
-**Expected failure.** `test_older_record_stops_no_batch_before_the_first_row_is_read` in `tests/site/test_issued_states.py`.
+**How it showed.** The copy's set-points applied until the first row was read. If every schedule had held the site since its crash, the row in force was no evidence, and the batch was stopped.
+
+**Fix.** With a record from an earlier interval, the gateways start only once the row has been read. Publishing no set-points for the plant instead would also have interrupted a run after every real downtime, whereas a receiver that hears nothing keeps what it has. After a held row, the agent goes back through the ledger to the latest row that it has signed, for up to a day.
+
+**Test.** `tests/deployment/test_older_record.py`, and `test_batch_keeps_its_run_if_the_site_has_been_held_since_its_record`.
+
+**Cost.** Such a start takes up to 5 s longer, and one read for each schedule that has held the site. If no validator answers within that time, a copy and a downtime look the same, and the record's set-points apply. So they do, until the first row, for a copy from the present interval.

@@ -6,6 +6,8 @@
 
 **Cause.** The checkpoint has no energy by vehicle, so `FleetTimeline` assumes a constant rate.
 
-**Still open.** No fix was tried. It needs the fleet's state in the checkpoint.
+**Fix.** The checkpoint has the energy of each stay. One without it resumes as before.
 
-**Test.** `test_resumed_simulation_delivers_only_the_energy_that_a_vehicle_lacks` in `tests/fleet/test_fleet.py`, an expected failure.
+**Test.** `test_resumed_simulation_delivers_only_the_energy_that_a_vehicle_lacks` in `tests/fleet/test_fleet.py`.
+
+**Cost.** One number for each present vehicle.

@@ -201,8 +201,11 @@ def test_others_leave_room_for_the_fallback_that_an_unreachable_charger_has_acce
         await a.wait_for_limit(20_000)
         client.clock.time_ms += 31_000
         await wait_until(lambda: get_vehicles(site) == {"a": 20})
-        # It has 0.3 kWh. The rest of the override gives 3.2 kWh, and the 50 minutes after it 83.3 kWh.
-        assert any("'a' will lack 13.2 kWh" in item for item in site.get_status().warnings)
+        # It has 0.3 kWh, and the rest of the override gives 3.2 kWh. Then b's fallback is 60 kW again, which
+        # leaves 55 kW beside the reserve for pulses, or about 46 kWh in the remaining 50 minutes.
+        assert "'a' will lack 50.3 kWh" in " ".join(site.get_status().warnings)
+        controller = site.get_controller()
+        assert controller.planner.timelines[0].project_model(controller.interval + 1).device.max_kw == 60
         send_override(site, client.clock, 30, duration_s=1200)
         await wait_until(lambda: a.get_fallback() == 10_000)
         await client.save_sessions()

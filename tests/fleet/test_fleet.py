@@ -3,12 +3,14 @@
 import datetime
 from zoneinfo import ZoneInfo
 
+import msgspec
 import numpy as np
 import pytest
 
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
-from gridquorum.simulation.simulated_core import create_controller
+from gridquorum.simulation.simulated_core import create_controller, project_fleet_energies
+from gridquorum.simulation.site_setup import PlannerStates
 from gridquorum.site import specification as spec
 from gridquorum.site.control.messages import Measurement, Override
 from gridquorum.site.control.records import TimedControls
@@ -233,7 +235,7 @@ def test_override_warns_of_the_energy_that_the_vehicle_then_lacks(power_kw, end_
 def test_limiters_adjustment_is_the_vehicles_power_beside_an_unreachable_charger():
     depot = Depot(TRUCKS)
     controller = depot.controller
-    controller.fleets.replace_vehicles("ev_fleet", (create_vehicle("a", 0, 60, 100),), depot.time_ms, 50)
+    controller.fleets.replace_vehicles("ev_fleet", (create_vehicle("a", 0, 60, 100),), depot.time_ms, (50, 0))
     depot.publish(START)
     controller.set_adjustment(
         "ev_fleet", TimedControls({"power_kw": 80}, depot.time_ms + 60_000), depot.time_ms
@@ -301,12 +303,23 @@ def test_plan_costs_as_little_as_with_a_variable_for_each_vehicle(kind, count):
     assert cost == pytest.approx(mean_kw.evaluate(program.solve(1e-7)) @ prices, rel=0.001)
 
 
-@mark_known_bug("journal/bugs/bug-resumed-fleet-assumes-constant-rate.md")
 def test_resumed_simulation_delivers_only_the_energy_that_a_vehicle_lacks():
     planner = create_planner(spec.EvFleet(100, 100, vehicles=(create_vehicle("bay", 0, 480, 100),)))
     adopt_answer(planner, START, np.linspace(0.1, 0.3, 96))
     earlier_kwh = planner.list_controls(range(START, START + 16))[0].sum() / 4
-    states = planner.project_states(START + 16)
-    resumed = create_controller(planner.specification, planner.forecast, START + 16, states).planner
+    states = PlannerStates(
+        START + 16,
+        {0: planner.project_states(START + 16)},
+        fleet_energies={0: project_fleet_energies(planner, START + 16)},
+    )
+    states = msgspec.msgpack.decode(msgspec.msgpack.encode(states), type=PlannerStates)
+    arguments = (
+        planner.specification,
+        planner.forecast,
+        START + 16,
+        states.by_site[0],
+        states.fleet_energies[0],
+    )
+    resumed = create_controller(*arguments).planner
     later_kwh = answer_prices(resumed.create_problem(START + 16), 0.1).power_w[0].sum() / 4000
     assert earlier_kwh + later_kwh == pytest.approx(100, abs=0.1)

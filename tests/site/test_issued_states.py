@@ -1,6 +1,7 @@
 """Modelled states and bids follow the set-points that a device has had, never a plan that it did not get."""
 
 import datetime
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -12,12 +13,14 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site import specification as spec
 from gridquorum.site.control.messages import Measurement
 from gridquorum.site.control.records import Commitment, SiteRecord
+from gridquorum.site.live.ledger_reads import fetch_latest_bid
 from gridquorum.site.problem import Remainder
 from tests.known_bugs import mark_known_bug
+from tests.network.support import run_in_loop
 from tests.site.builders import answer_prices, create_steps
 from tests.site.plant_sites import create_step
 from tests.site.random_sites import START_INTERVAL as START
-from tests.site.test_control import BATTERY, GENERATOR, Site
+from tests.site.test_control import BATTERY, FREEZER, GENERATOR, Site
 from tests.site.test_control_faults import LOAD, list_levels_kwh, set_override
 from tests.site.test_plant_set_points import BATCH, ENGINE, HIGH_PRICE, LOW_PRICE, start_site
 
@@ -183,27 +186,89 @@ def test_batch_that_overruns_gets_no_new_run_unless_it_has_stopped(minutes, has_
     assert site.list_set_points()[0] == 50 * has_stopped
 
 
-@mark_known_bug("journal/bugs/bug-downtime-breaks-runs.md")
-def test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later():
+@pytest.mark.parametrize(
+    ("is_restarted", "gap_minutes", "power_kw", "delivered_kwh"),
+    [
+        (True, 85, 0, 25 / 6 + 100 / 60),
+        (False, 85, None, 25 / 6 + 100 / 60),
+        (True, 31, 20, 25 / 6 + 100 / 60 + 10),
+        (True, 85, 100, 100),
+        (True, 25 * 60 + 1, 0, 0),
+    ],
+)
+def test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later(
+    is_restarted, gap_minutes, power_kw, delivered_kwh
+):
     site = start_site(spec.ShiftableLoad("electricity", 100, 100, datetime.time(0), datetime.time(6)))
     site.adopt_plan(site.bid(EARLY_RUN_PRICES))
+    site.wait(15)  # Local control has spread the energy over the window's 6 hours.
     write_set_point(site)
-    site.restart(down_minutes=85)
-    poll_power(site, 0)
+    (site.restart if is_restarted else site.wait)(gap_minutes)
+    poll_power(site, power_kw)
+    assert site.controller.project_present_state(0, site.time_ms) == pytest.approx(delivered_kwh, abs=0.01)
     site.adopt_plan(site.bid(EARLY_RUN_PRICES))
-    assert sum(site.list_set_points()[:18]) / 4 == pytest.approx(100, abs=1)
+    rest_kwh = site.list_set_points()[0] * (1 - site.time_ms % INTERVAL_MS / INTERVAL_MS) / 4
+    assert rest_kwh + sum(site.list_set_points()[1:18]) / 4 == pytest.approx(100 - delivered_kwh, abs=0.1)
 
 
-@mark_known_bug("journal/bugs/bug-older-record-interrupts-batch.md")
-def test_older_record_stops_no_batch_before_the_first_row_is_read():
+@pytest.mark.parametrize(("down_minutes", "expected_kwh"), [(0.5, 100 / 60), (40, 200 / 60)])
+def test_controlled_store_charges_only_until_its_revert_timeout(down_minutes, expected_kwh):
+    site = start_site(replace(BATTERY, initial_kwh=0, efficiency=1.0))
+    site.adopt_plan(site.bid(create_step(create_steps((-1, 8))), is_correction=True))
+    site.controller.record_write("0", 200, site.time_ms, 60_000)
+    data = msgspec.json.encode(site.controller.update_record())
+    site.time_ms += round(down_minutes * 60_000)
+    site.start_controller(msgspec.json.decode(data, type=SiteRecord))
+    poll_power(site, 0)
+    assert site.controller.record.needs_solve == (down_minutes > 1)
+    assert site.controller.project_present_state(0, site.time_ms) == pytest.approx(expected_kwh, abs=0.01)
+
+
+@pytest.mark.parametrize("power_kw", [0, 300])
+def test_controlled_zone_follows_its_polled_power_within_its_band_after_a_downtime(power_kw):
+    site = start_site(replace(FREEZER, capacitance_kwh_per_k=200), step=HIGH_PRICE)
+    write_set_point(site)
+    site.restart(down_minutes=600)
+    poll_power(site, power_kw)
+    temperature_c = site.controller.project_present_state(0, site.time_ms)
+    assert temperature_c == pytest.approx(FREEZER.min_c) if power_kw else temperature_c > FREEZER.max_c + 1
+
+
+def test_report_during_a_lost_link_outranks_the_latest_write():
+    site = start_site(FREEZER, step=HIGH_PRICE)
+    write_set_point(site)
+    site.wait(600)
+    site.report(temperature_c=FREEZER.max_c)
+    poll_power(site, 0)
+    assert site.controller.project_present_state(0, site.time_ms) == pytest.approx(FREEZER.max_c)
+
+
+@pytest.mark.parametrize("is_older_copy", [False, True])
+@run_in_loop
+async def test_batch_keeps_its_run_if_the_site_has_been_held_since_its_record(is_older_copy):
     site = start_site(BATCH)
     site.adopt_plan(site.bid(create_step(-np.arange(HORIZON) / 100), is_correction=True))
     data = msgspec.json.encode(site.controller.update_record())
-    site.adopt_plan(site.bid(EARLY_RUN_PRICES))
-    site.wait(35)
+    plan = site.adopt_plan(site.bid(EARLY_RUN_PRICES))
+    if not is_older_copy:
+        data = msgspec.json.encode(site.controller.update_record())
+    site.wait(50)
+    power_w = encode_power_vector(np.roll(plan.power_w, -2, axis=1))
+
+    async def read_own_row(height):
+        schedule = SimpleNamespace(
+            height=height, solve=height, binding_interval=None, corrected_interval=None
+        )
+        row = SimpleNamespace(first_interval=START + height - 1, power_w=power_w, is_held=height > 2)
+        proof = SimpleNamespace(header=SimpleNamespace(outcome=SimpleNamespace(schedule=schedule)))
+        return SimpleNamespace(proof=proof, value=(None, row))
+
     site.start_controller(msgspec.json.decode(data, type=SiteRecord))
-    set_points = site.controller.withhold_unknown_plant(site.controller.compute_set_points(site.time_ms))
-    assert set_points.present_kw.get("0", 50) == 50
+    site.controller.adopt_commitment(Commitment(4, 4, START + 3, START + 3, power_w))
+    reader = SimpleNamespace(read_own_row=read_own_row)
+    await fetch_latest_bid(reader, site.controller, site.controller.unchecked_height)
+    assert site.controller.record.needs_solve == is_older_copy
+    assert site.list_set_points()[:12] == [50] * 2 + [0] * 10
 
 
 @pytest.mark.parametrize(

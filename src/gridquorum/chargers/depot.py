@@ -158,10 +158,21 @@ class Depot:
         return sum(
             item.get_fallback_kw(self.get_time_ms())
             for item in self.connectors.values()
-            if item.session is None
-            if self.is_unreachable(item.charger)
-            or (item.needs_room_for_arrival and not item.charger.accepts_suspension)
+            if item.session is None and self._is_reserved(item)
         )
+
+    def compute_later_reserved_kw(self) -> float:
+        """Return by how much the room for such connectors, vacant or not, grows when an override ends."""
+        time_ms, total_kw = self.get_time_ms(), 0.0
+        for connector in filter(self._is_reserved, self.connectors.values()):
+            present_kw = max(connector.compute_possible_kw(time_ms), connector.get_fallback_kw(time_ms))
+            total_kw += max(connector.charger.fallback_kw - present_kw, 0.0)
+        return total_kw
+
+    def _is_reserved(self, connector: Connector) -> bool:
+        charger = connector.charger
+        is_unsuspendable = connector.needs_room_for_arrival and not charger.accepts_suspension
+        return self.is_unreachable(charger) or is_unsuspendable
 
     async def save_sessions(self) -> None:
         """Save the limits, the default profiles and what is known of the vehicles, for the next run."""

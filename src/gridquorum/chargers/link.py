@@ -265,7 +265,7 @@ class ChargerLink(ChargePoint):
         with suppress(TimeoutError, OCPPError, UnknownCallErrorCodeError, ValueError):
             result = await self._send_call(call.GetConfiguration([STACK_LEVEL_KEY]))
             for item in result.configuration_key or ():
-                if item["key"] == STACK_LEVEL_KEY:
+                if item["key"].lower() == STACK_LEVEL_KEY.lower():
                     level = int(item.get("value", ""))
                     return level if 0 <= level <= MAX_CLEARED_STACK_LEVEL else None
         return None

@@ -12,6 +12,9 @@ from gridquorum.common.device_state import State
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.validator.node import NodeStatus
 
+# By the device index of a fleet, and by the key of a stay: the kWh that it has received.
+FleetEnergies = dict[int, dict[str, float]]
+
 
 class Message(msgspec.Struct, frozen=True, tag=True):
     pass
@@ -256,6 +259,7 @@ class ProjectedStates(Message, frozen=True):
     by_site: dict[int, list[State]]
     # Each site's encoded `DayPlan` records.
     day_plans: dict[int, list[bytes]]
+    fleet_energies: dict[int, FleetEnergies]
 
 
 class MemberCosts(msgspec.Struct, frozen=True):

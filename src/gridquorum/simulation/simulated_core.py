@@ -17,7 +17,7 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request
 from gridquorum.protocol.units import INTERVAL_MS, FloatArray, Int64Array
-from gridquorum.simulation.control import CorrectionInputs, DeviceState
+from gridquorum.simulation.control import CorrectionInputs, DeviceState, FleetEnergies
 from gridquorum.simulation.events import DeviceOutage, Event, SiteAttack, SiteSilent, SiteSlow
 from gridquorum.simulation.physics.plant import SimulatedPlant
 from gridquorum.simulation.site_attacks import Outgoing, create_adversary
@@ -25,9 +25,11 @@ from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement
-from gridquorum.site.control.records import DeviceRecord, SiteRecord
+from gridquorum.site.control.records import DeviceRecord, FleetRecord, SiteRecord
 from gridquorum.site.devices.model import Pattern
 from gridquorum.site.devices.switchable import SwitchableModel
+from gridquorum.site.fleet.stays import FleetState
+from gridquorum.site.fleet.timeline import FleetTimeline
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalProblem, SitePlanner
 from gridquorum.site.problem import W_PER_KW, DeviceInput
@@ -40,15 +42,32 @@ Fault = Callable[[Entry, Header | None, Request | None], list[Outgoing]]
 
 
 def create_controller(
-    site: SiteSpecification, forecast: Forecast, interval: int, states: list[State] | None = None
+    site: SiteSpecification,
+    forecast: Forecast,
+    interval: int,
+    states: list[State] | None = None,
+    fleet_energies: FleetEnergies | None = None,
 ) -> Controller:
-    """The scenario begins with `forecast`. `states` are those of a run that resumes at `interval`."""
+    """The scenario begins with `forecast`. The states are those of a run that resumes at `interval`."""
     devices = {
         str(index): DeviceRecord(device.type_name, states[index] if states else None)
         for index, device in enumerate(site.devices)
     }
-    record = SiteRecord(forecast.first_interval, devices=devices)
+    fleets = {
+        str(index): FleetRecord(FleetState(interval * INTERVAL_MS, delivered_kwh=delivered_kwh))
+        for index, delivered_kwh in (fleet_energies or {}).items()
+    }
+    record = SiteRecord(forecast.first_interval, devices=devices, fleets=fleets)
     return Controller(SitePlanner(site, forecast, interval), list(devices), record, interval, interval)
+
+
+def project_fleet_energies(planner: SitePlanner, interval: int) -> FleetEnergies:
+    """Return them at the start of `interval`, which the set-points must reach."""
+    return {
+        index: timeline.project_fleet(interval * INTERVAL_MS).delivered_kwh
+        for index, timeline in enumerate(planner.timelines)
+        if isinstance(timeline, FleetTimeline)
+    }
 
 
 class SimulatedCore(AgentCore):

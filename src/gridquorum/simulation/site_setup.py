@@ -10,6 +10,7 @@ import numpy as np
 
 from gridquorum.common.device_state import State
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.simulation.control import FleetEnergies
 from gridquorum.simulation.events import Event
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.scenario import Scenario, find_grid
@@ -37,6 +38,7 @@ class PlannerStates(msgspec.Struct, frozen=True):
     by_site: dict[int, list[State]]
     # Each site's encoded `DayPlan` records, from which its savings are computed.
     day_plans: dict[int, list[bytes]] = msgspec.field(default_factory=dict)
+    fleet_energies: dict[int, FleetEnergies] = msgspec.field(default_factory=dict)
 
 
 class HostedSite(msgspec.Struct, frozen=True):
@@ -46,6 +48,7 @@ class HostedSite(msgspec.Struct, frozen=True):
     # At the setup's `start_interval`; None unless the run is resumed.
     states: list[State] | None
     day_plans: list[bytes]
+    fleet_energies: FleetEnergies
 
 
 class SiteHostSetup(msgspec.Struct, frozen=True):
@@ -77,6 +80,7 @@ def create_setup(
             keys.sites[i].bidding.seed,
             states.by_site[i] if states else None,
             states.day_plans.get(i, []) if states else [],
+            states.fleet_energies.get(i, {}) if states else {},
         )
         for i in site_indexes
     )

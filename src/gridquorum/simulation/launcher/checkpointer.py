@@ -48,6 +48,7 @@ class Checkpointer:
             return None
         states = {site: item for result in results.values() for site, item in result.by_site.items()}
         day_plans = {site: item for result in results.values() for site, item in result.day_plans.items()}
+        fleets = {site: item for result in results.values() for site, item in result.fleet_energies.items()}
         physical_state = meters.physics.get_state()
         meters.energy.close_intervals(physical_state.time_ms // INTERVAL_MS, recorder.output)
         return Checkpoint(
@@ -56,7 +57,7 @@ class Checkpointer:
             ports=[card.port for card in recorder.genesis.validators],
             end_time_ms=end_time_ms,
             header=recorder.header,
-            planner_states=PlannerStates(request.interval, states, day_plans),
+            planner_states=PlannerStates(request.interval, states, day_plans, fleets),
             physical_state=physical_state,
             solves=list(recorder.solves),
             events=list(map(copy.copy, recorder.injector.reports)),

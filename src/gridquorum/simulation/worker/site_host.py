@@ -25,7 +25,7 @@ from gridquorum.simulation import control
 from gridquorum.simulation.channel import Address
 from gridquorum.simulation.events import Event, ValidatorFault
 from gridquorum.simulation.history import History, RowAccepted
-from gridquorum.simulation.simulated_core import SimulatedCore, create_controller
+from gridquorum.simulation.simulated_core import SimulatedCore, create_controller, project_fleet_energies
 from gridquorum.simulation.site_setup import SiteHostSetup
 from gridquorum.simulation.worker.controlled import ControlledProcess, measure_usage
 from gridquorum.simulation.worker.replica_hash import hash_replica
@@ -92,7 +92,9 @@ class SiteHost(ControlledProcess):
                 setup.genesis,
                 site.index,
                 SigningKey(site.bidding_seed),
-                create_controller(site.specification, forecast, setup.start_interval, site.states),
+                create_controller(
+                    site.specification, forecast, setup.start_interval, site.states, site.fleet_energies
+                ),
                 self._store,
                 self.clock,
                 setup.seed,
@@ -164,7 +166,10 @@ class SiteHost(ControlledProcess):
             case control.GetPlannerStates():
                 by_site = {core.site: core.planner.project_states(request.interval) for core in self._cores}
                 day_plans = {core.site: list(map(encode, plans)) for core, plans in self._day_plans.items()}
-                return control.ProjectedStates(by_site, day_plans)
+                fleets = {
+                    core.site: project_fleet_energies(core.planner, request.interval) for core in self._cores
+                }
+                return control.ProjectedStates(by_site, day_plans, fleets)
             case control.CompareCosts():
                 return control.ComparedCosts(list(self._compare_costs(request.day)))
             case control.HashReplica():

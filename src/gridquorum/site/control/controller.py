@@ -88,6 +88,10 @@ class Controller:
             record.unknown_plant_interval = interval
         # The interval of this start, and the first one of the latest bid that the record knew of then.
         self._start_interval, self._known_bid_interval = interval, record.bid_patterns[0]
+        # While the first row of this run is a held one: the height after which the site may have bid unknown
+        # to the record. Call `apply_latest_bid` with what the ledger shows.
+        self.unchecked_height: int | None = None
+        self._start_height = record.height
         self._load_devices(device_names, interval)
         if rewound and interval < rewound[0] // INTERVAL_MS and digest == self._devices_digest:
             self._rewound_ms, self._rewound_states = rewound
@@ -206,6 +210,8 @@ class Controller:
             with self._keep_present_states(binding_interval), self._record_late_offset(plan is None):
                 self._plan_commitment(commitment, plan, self._get_elapsed_fraction())
         is_consecutive = record.commitments and commitment.solve == record.commitments[-1].solve + 1
+        if 0 < record.height == self._start_height and not (is_consecutive or commitment.is_bid):
+            self.unchecked_height = record.height
         if is_consecutive and record.height == record.complete_height:
             record.complete_height = commitment.height
         if abs(binding_interval - self.interval) <= 1:
@@ -237,6 +243,16 @@ class Controller:
         if record.find_commitment(self.interval) is not None:
             record.unknown_plant_interval = None
         self.on_change()
+
+    def apply_latest_bid(self, commitment: Commitment | None) -> None:
+        """`commitment` is the latest row after `unchecked_height` that the site has signed, if any."""
+        self.unchecked_height, current = None, self.record.find_commitment(self.interval)
+        if commitment is not None and current is not None and self._is_bid_unknown(commitment):
+            self.record.unknown_plant_interval = self.interval
+            self._deduce_plant_states(current)
+            with self._keep_present_states(current.binding_interval), self._record_late_offset(True):
+                self._plan_commitments(elapsed_fraction=self._get_elapsed_fraction())
+            self.on_change()
 
     def set_exit_interval(self, interval: int) -> None:
         """The rows of a site that has left are 0, but its equipment must go on under local control."""
@@ -313,7 +329,9 @@ class Controller:
         """Corrections offer nothing of these, and leave their set-points as they are."""
         self._exceptions.unresponsive_names = names
 
-    def record_write(self, name: str, power_kw: float, time_ms: int, revert_timeout_ms: int) -> None:
+    def record_write(
+        self, name: str, power_kw: float, time_ms: int, revert_timeout_ms: int, is_state_polled: bool = False
+    ) -> None:
         """Call when the agent itself has written a set-point to the device."""
         index, record = self.find_device("the agent", name)
         if isinstance(self.planner.timelines[index].model, SwitchableModel):
@@ -321,17 +339,30 @@ class Controller:
             record.written = WrittenSetPoint(is_on, time_ms + is_on * revert_timeout_ms)
             if was_on or is_on:
                 self.on_change()
+        elif is_state_polled:
+            record.written_state = None
+        else:
+            previous = record.written_state
+            self._measurements.record_written_state(
+                index, record, power_kw, time_ms, time_ms + revert_timeout_ms
+            )
+            if record.written_state is not None and (previous is None or previous.power_kw or power_kw):
+                self.on_change()
 
     def check_written_run(self, name: str, power_kw: float | None, time_ms: int, max_delay_ms: float) -> bool:
-        """Call between a controlled device's poll and its write. Return whether its state has changed."""
+        """Call between a controlled device's poll and its write. Return whether it has lost a run."""
         index, record = self.find_device("the agent", name)
-        if not self._measurements.check_written_run(index, record, power_kw, time_ms, max_delay_ms):
+        has_lost_run = self._measurements.check_written_run(index, record, power_kw, time_ms, max_delay_ms)
+        if has_lost_run:
+            _logger.warning("%s has not had its planned run, since no set-point has reached it in time", name)
+        elif not self._measurements.check_written_state(
+            index, record, power_kw or 0.0, time_ms, max_delay_ms
+        ):
             return False
-        _logger.warning("%s has not had its planned run, since no set-point has reached it in time", name)
         if not self.has_schedule:
             self.planner.discard_plan(self.interval + 1)
         self.on_change()
-        return True
+        return has_lost_run
 
     def get_adjustment(self, name: str, time_ms: int) -> TimedControls | None:
         adjustment = self.record.devices[name].adjustment
@@ -506,6 +537,8 @@ class Controller:
         if record.unknown_plant_interval != interval or commitment.binding_interval > interval:
             return
         record.unknown_plant_interval, power_w = None, commitment.compute_power_w(interval)
+        for device in record.devices.values():
+            device.written_state = None
         has_plant = any(isinstance(item.model, SwitchableModel) for item in self.planner.timelines)
         # A site that has never been heard is held at 0, whatever its plant does.
         if has_plant and not is_own_bid and row_length > 0 and power_w.any():

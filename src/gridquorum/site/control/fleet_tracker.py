@@ -76,9 +76,16 @@ class FleetTracker:
             record.trips, record.trips_ms = measurement.trips, measured_ms
 
     def replace_vehicles(
-        self, name: str, vehicles: tuple[Vehicle, ...], measured_ms: int, reserved_kw: float = 0.0
+        self,
+        name: str,
+        vehicles: tuple[Vehicle, ...],
+        measured_ms: int,
+        reserves_kw: tuple[float, float] = (0.0, 0.0),
     ) -> None:
-        """A vehicle without `delivered_kwh` keeps the energy that the model has for it."""
+        """A vehicle without `delivered_kwh` keeps the energy that the model has for it.
+
+        `reserves_kw` are the state's `reserved_kw` and `later_reserved_kw`.
+        """
         timeline = self._fleets[name]
         time_ms = timeline.present_ms
         old, measured = timeline.project_fleet(time_ms), timeline.project_fleet(min(measured_ms, time_ms))
@@ -104,7 +111,7 @@ class FleetTracker:
                 unmeasured,
                 delivered_kwh,
                 dict(past_arrivals_ms[-MAX_PAST_ARRIVAL_COUNT:]),
-                reserved_kw,
+                *reserves_kw,
             )
         )
         change_kwh = self._changes_kwh.get(name, 0.0) + _sum_needs_kwh(timeline) - old_kwh

@@ -45,6 +45,8 @@ class FleetState(msgspec.Struct, frozen=True):
     past_arrivals_ms: dict[str, int] = {}
     # The part of the fleet's `max_kw` that is kept for chargers at which a vehicle could start unseen.
     reserved_kw: float = 0.0
+    # What those chargers may draw in addition, once their lower fallbacks of an override have ended.
+    later_reserved_kw: float = 0.0
 
 
 def get_vehicle_key(vehicle: Vehicle) -> str:

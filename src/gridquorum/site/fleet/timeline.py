@@ -86,7 +86,7 @@ class FleetTimeline(DeviceTimeline):
         if start_ms not in self._models:
             state = self.project_fleet(start_ms)
             vehicles = tuple(map(_convert_to_vehicle, self.list_stays(state, interval + HORIZON)))
-            fleet = replace(self._get_usable_fleet(state), vehicles=vehicles, expected=())
+            fleet = replace(self._get_lasting_fleet(state), vehicles=vehicles, expected=())
             self._models[start_ms] = EvFleetModel(fleet, self.model.start_interval, start_ms)
         return self._models[start_ms]
 
@@ -120,8 +120,9 @@ class FleetTimeline(DeviceTimeline):
         """Return what each stay of the present period lacks, if the fleet charges freely from `end_ms` on."""
         period = self.present_period
         state, stays = period.state, period.stays
-        fleet = self._get_usable_fleet(state)
-        power_kw, max_kw = max(power_kw - state.reserved_kw, 0.0), fleet.max_kw
+        power_kw, max_kw = max(power_kw - state.reserved_kw, 0.0), self._get_lasting_fleet(state).max_kw
+        usable_kw = self._get_usable_fleet(state.reserved_kw).max_kw
+        fleet = replace(self.fleet, max_kw=min(max(power_kw, max_kw), usable_kw))
         intervals = np.arange(state.time_ms // INTERVAL_MS, self.end_interval)
         stops_ms = (intervals + 1) * INTERVAL_MS
         free_fractions = ((stops_ms - end_ms) / np.minimum(stops_ms - state.time_ms, INTERVAL_MS)).clip(0, 1)
@@ -154,12 +155,16 @@ class FleetTimeline(DeviceTimeline):
             row_kw[0] = limit_kw = max(self.exception_kw - state.reserved_kw, 0.0)
         row_kw[[self.is_out_of_service(item) for item in intervals]] = 0.0
         stays = self.list_stays(state, intervals.stop)
-        period = Period(self._get_usable_fleet(state), state, stays, row_kw, limit_kw)
+        period = Period(self._get_usable_fleet(state.reserved_kw), state, stays, row_kw, limit_kw)
         self._periods, self._models = [*earlier, period], {}
 
-    def _get_usable_fleet(self, state: FleetState) -> EvFleet:
-        max_kw = max(self.fleet.max_kw - state.reserved_kw, self.fleet.min_charging_kw)
-        return replace(self.fleet, max_kw=max_kw) if state.reserved_kw else self.fleet
+    def _get_usable_fleet(self, reserved_kw: float) -> EvFleet:
+        max_kw = max(self.fleet.max_kw - reserved_kw, self.fleet.min_charging_kw)
+        return replace(self.fleet, max_kw=max_kw) if reserved_kw else self.fleet
+
+    def _get_lasting_fleet(self, state: FleetState) -> EvFleet:
+        """Return the fleet as plans have it, which anticipate no override."""
+        return self._get_usable_fleet(state.reserved_kw + state.later_reserved_kw)
 
     def list_stays(self, state: FleetState, end_interval: int) -> list[Stay]:
         present_interval = self.present_ms // INTERVAL_MS

@@ -10,6 +10,7 @@ from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import HORIZON
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.commitments import create_commitment
 from gridquorum.site.control.controller import Controller
@@ -35,6 +36,22 @@ async def fetch_missed_schedules(reader: Reader, controller: Controller, join_he
             break
         height = schedule.height
     controller.insert_commitments(missed, latest.height)
+
+
+async def fetch_latest_bid(reader: Reader, controller: Controller, min_height: int) -> None:
+    """Go back through the rows that have held the site, but not to `min_height`, nor beyond a day."""
+    height, commitment = controller.record.height, None
+    while commitment is None and height - 1 > min_height:
+        result = await reader.read_own_row(height - 1)
+        schedule = result.proof.header.outcome.schedule
+        if result.value is None or schedule is None or schedule.height <= min_height:
+            break
+        height, row = schedule.height, result.value[1]
+        if row.first_interval + HORIZON <= controller.interval:
+            break
+        if not row.is_held:
+            commitment = create_commitment(schedule, row, None, controller)
+    controller.apply_latest_bid(commitment)
 
 
 async def wait_for_meter(verifier: Verifier, key: SigningKey, meter_key: PublicKey) -> None:
@@ -68,7 +85,7 @@ class LedgerReads:
     async def _read_ledger(self, agent: SiteAgent) -> None:
         header, controller = agent.client.header, agent.core.controller
         is_outdated = header is not None and self._members.is_outdated(header.outcome.roster)
-        if not is_outdated and not controller.may_lack_schedule:
+        if not is_outdated and not controller.may_lack_schedule and controller.unchecked_height is None:
             return
         with closing(Reader(agent.client.verifier, agent.core.key)) as reader:
             reader.members = self._members
@@ -77,3 +94,5 @@ class LedgerReads:
                 self._on_members(self._members)
             if controller.may_lack_schedule:
                 await fetch_missed_schedules(reader, controller, self._join_height)
+            if controller.unchecked_height is not None:
+                await fetch_latest_bid(reader, controller, controller.unchecked_height)

@@ -72,7 +72,7 @@ class OcppGateway:
         self._depot.on_change = self._changed.set
         # The latest report without its measurements, its time, and by connector the sample that it used.
         self._vehicles: list[Vehicle] | None = None
-        self._reported_ms, self._reserved_kw = 0, 0.0
+        self._reported_ms, self._reserves_kw = 0, (0.0, 0.0)
         self._reported_samples: dict[str, Register] = {}
         # The set-points for which the limits' highest sum was computed, and that sum.
         self._max_power: tuple[SetPoints, float] | None = None
@@ -119,13 +119,13 @@ class OcppGateway:
             if (vehicle := self._create_vehicle(connector, trips_by_tag, time_ms))
         ]
         is_due = not 0 <= time_ms - self._reported_ms < MEASUREMENT_PERIOD_MS
-        reserved_kw = self._depot.compute_reserved_kw()
-        is_changed = vehicles != self._vehicles or reserved_kw != self._reserved_kw
+        reserves_kw = self._depot.compute_reserved_kw(), self._depot.compute_later_reserved_kw()
+        is_changed = vehicles != self._vehicles or reserves_kw != self._reserves_kw
         if is_changed or is_due:
             measured = [self._add_measurement(item, connectors[item.charger], time_ms) for item in vehicles]
             if is_changed or measured != vehicles:
-                site.report_vehicles(self._name, tuple(measured), reserved_kw)
-                self._vehicles, self._reported_ms, self._reserved_kw = vehicles, time_ms, reserved_kw
+                site.report_vehicles(self._name, tuple(measured), reserves_kw)
+                self._vehicles, self._reported_ms, self._reserves_kw = vehicles, time_ms, reserves_kw
         set_points = site.set_points
         if self._max_power is None or self._max_power[0] is not set_points:
             self._max_power = set_points, self._compute_max_kw(set_points)
@@ -137,7 +137,7 @@ class OcppGateway:
         present, controller = set_points.devices[self._name][0], self._site.get_controller()
         power_kw = present.controls_kw["power_kw"]
         if controller is None or present.source not in (Source.SCHEDULE, Source.LOCAL):
-            return power_kw + self._reserved_kw * (present.source is Source.SITE_LIMIT)
+            return power_kw + self._reserves_kw[0] * (present.source is Source.SITE_LIMIT)
         if not self._site.is_in_service(self._name):
             return 0.0
         planner, interval = controller.planner, controller.interval

@@ -1,5 +1,6 @@
 """Initializes a site's state directory, and runs its agent with the configured gateways."""
 
+import asyncio
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 
@@ -94,20 +95,26 @@ async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
         site.keep_time(),
         site.submit_readings(),
         site.read_ledger(),
-        equipment.run(),
         site.deviations.run(monitor.verifier, monitor),
     ]
-    if files:
-        tasks += [files.poll_inbox(), files.write_outputs()]
-    if config.http:
-        tasks.append(serve_http(site, config.http))
-    else:
-        notify_ready()
-    if ocpp:
-        tasks.append(ocpp.run())
-    if mqtt:
-        tasks.append(mqtt.run())
-    await run_tasks(tasks)
+
+    async def run_gateways() -> None:
+        await site.wait_for_first_row()
+        async with asyncio.TaskGroup() as gateways:
+            gateways.create_task(equipment.run())
+            if files:
+                gateways.create_task(files.poll_inbox())
+                gateways.create_task(files.write_outputs())
+            if config.http:
+                gateways.create_task(serve_http(site, config.http))
+            else:
+                notify_ready()
+            if ocpp:
+                gateways.create_task(ocpp.run())
+            if mqtt:
+                gateways.create_task(mqtt.run())
+
+    await run_tasks([*tasks, run_gateways()])
 
 
 @contextmanager

@@ -3,8 +3,9 @@
 import asyncio
 import dataclasses
 import logging
+import math
 from collections.abc import Callable, Coroutine
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from typing import Any, Final
 
@@ -61,6 +62,9 @@ REFUSAL_PROBLEM_MS: Final = INTERVAL_MS
 # While a write takes longer than the first, the saved set-points advance without it. The second is a problem.
 SLOW_WRITE_S: Final = 0.5
 MAX_WRITE_S: Final = 10.0
+# A record from an earlier interval gives set-points once the ledger has been read, or else after this long.
+FIRST_ROW_TIMEOUT_S: Final = 5.0
+FIRST_ROW_POLL_PERIOD_S: Final = 0.02
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -81,6 +85,8 @@ class LiveSite:
         )
         self._solve_store, self._clock = solve_store, clock
         self._record = read_site_record(setup.state_directory)
+        # Only the ledger tells a long downtime from an older copy, whose set-points are out of date.
+        self._may_be_older_copy = (self._record.interval or math.inf) < clock.get_time_ms() // INTERVAL_MS
         self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS, self._disk.start_operation)
         self._join_height = setup.members.join_heights.get(setup.index, 0)
         self._ledger_reads = LedgerReads(setup.members, self._join_height, self._record_members)
@@ -150,10 +156,12 @@ class LiveSite:
         record = self._record.fleets.get(fleet_name) if self._controller else None
         return None if record is None else record.trips
 
-    def report_vehicles(self, fleet_name: str, vehicles: tuple[Vehicle, ...], reserved_kw: float) -> None:
+    def report_vehicles(
+        self, fleet_name: str, vehicles: tuple[Vehicle, ...], reserves_kw: tuple[float, float]
+    ) -> None:
         """Unlike an input, it is neither checked nor dated."""
         if self._controller is not None:
-            self._controller.fleets.replace_vehicles(fleet_name, vehicles, self._advance_time(), reserved_kw)
+            self._controller.fleets.replace_vehicles(fleet_name, vehicles, self._advance_time(), reserves_kw)
             self._save_change()
 
     def get_controller(self) -> Controller | None:
@@ -317,6 +325,17 @@ class LiveSite:
         await self._has_agent.wait()
         if self._agent is not None:
             await self._ledger_reads.run(self._agent, self.subscribe())
+
+    async def wait_for_first_row(self) -> None:
+        """Return when gateways may serve the set-points. Until then, their receivers keep what they have."""
+        if not self._may_be_older_copy or (agent := self._agent) is None or not self._record.commitments:
+            return
+        controller = agent.core.controller
+        with suppress(TimeoutError):
+            async with asyncio.timeout(FIRST_ROW_TIMEOUT_S):
+                while agent.core.row is None or controller.may_lack_schedule or controller.unchecked_height:
+                    await asyncio.sleep(FIRST_ROW_POLL_PERIOD_S)
+                await self.wait_until_saved()
 
     def close(self) -> None:
         if self._agent is not None:
