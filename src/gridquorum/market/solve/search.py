@@ -72,8 +72,10 @@ LATE_CLOSING_SCALE_SHIFT: Final = 2
 HARD_PUSH_TOLERANCE_FACTOR: Final = 2
 HARD_PUSH_DIVISOR: Final = 64
 MAX_STEP_COUNT: Final = 480
-# Damping slows the prices, which have far to move in these first steps, and after a round that is no step.
+# Damping slows the prices, which have far to move in these first steps, and after a pause in the steps.
 UNDAMPED_STEP_COUNT: Final = 16
+# Lost bids delay a step by up to this many rounds. That is no pause, and must not end the test of swings.
+MAX_STEP_DELAY_ROUND_COUNT: Final = 4
 MIN_STEP_SCALE: Final = 4
 # What a balancing step leaves of the step scale: if no site is late, and if one is.
 BALANCING_SCALE_EIGHTHS: Final = (3, 5)
@@ -134,9 +136,9 @@ def evaluate_round(search: Search, answers: Answers, round_input: RoundInput) ->
     search = record_reversals(search, observation)
     is_step = _is_step(search, round_input, observation)
     search = _adapt_weights(search, previous, round_input, observation, is_step)
-    search = replace(
-        search, consecutive_step_count=(search.consecutive_step_count + 1) * is_step, is_idle=False
-    )
+    has_paused = not is_step and round_input.round - search.step_round > MAX_STEP_DELAY_ROUND_COUNT
+    consecutive_count = 0 if has_paused else search.consecutive_step_count + is_step
+    search = replace(search, consecutive_step_count=consecutive_count, is_idle=False)
     if is_step:
         step_count = search.step_count + round_input.may_close
         search = replace(search, step_count=step_count, step_round=round_input.round)

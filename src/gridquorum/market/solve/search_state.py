@@ -136,7 +136,7 @@ class Search(Struct, frozen=True, dict=True):
     step_count: int = 0
     step_round: int = 0
     resumed_step_count: int = 0
-    # How many of the latest rounds in a row were steps.
+    # The steps since the last pause in them.
     consecutive_step_count: int = 0
     # By zone: the lower limit for test 3 that failed closings have left.
     max_imbalance_w: Int64Array | None = None

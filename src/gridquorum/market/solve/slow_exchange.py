@@ -114,7 +114,7 @@ def advance_model(solve: Solve, model: ResponseModel, round_input: RoundInput) -
     search = evaluate_round(old, answers, replace(_mark_answered(round_input, sites), may_close=False))
     has_converged = _has_model_converged(search, old.gap_percent)
     # Unless these steps count, nothing damps the prices, which then circle from one answer to the next.
-    step_count = old.step_count + (search.consecutive_step_count > 0 and round_input.may_close)
+    step_count = old.step_count + (search.step_round == round_input.round and round_input.may_close)
     search = replace(search, prices=old.prices, gap_percent=old.gap_percent, step_count=step_count)
     solve = replace(solve, search=search, slow=slow)
     if _is_early_plan_due(solve):
