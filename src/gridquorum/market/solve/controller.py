@@ -32,7 +32,7 @@ from gridquorum.market.solve.deniers import update_missing_sites
 from gridquorum.market.solve.earlier_plans import is_earlier_plan_due, select_result
 from gridquorum.market.solve.errors import SolveError
 from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
-from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
+from gridquorum.market.solve.opening import add_first_offer, create_solve, find_creditworthy_sites
 from gridquorum.market.solve.price_limits import lacks_proof, raise_prices
 from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
 from gridquorum.market.solve.releases import has_prior_release, may_publish, plan_release
@@ -130,6 +130,7 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
             return _end_solve(state, solve, block, findings)
         if not block.closes_round:
             return replace(state, solve=solve)
+        solve = add_first_offer(state, block, solve)
         closed = close_round(solve, current, state.roster, block.check_signatures, findings)
         return _decide_next_step(state, record_first_values(closed), block, findings)
     except SolveError:

@@ -126,6 +126,14 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
     )
 
 
+def add_first_offer(state: State, block: BlockInput, solve: Solve) -> Solve:
+    """A grid connection signs its first tariff with its first bid, when `solve` is already open."""
+    site = max(state.roster.topology.grid_sites, default=-1)
+    if solve.grid_offer is not None or site not in state.settlement.tariffs or site >= solve.site_count:
+        return solve
+    return replace(solve, grid_offer=create_solve(state, block, solve.task).grid_offer)
+
+
 def find_creditworthy_sites(state: State, time_ms: int) -> Mask:
     return find_trusted_sites(
         state.credit.ranges, get_flagged_sites(state.credit.cases), time_ms // INTERVAL_MS

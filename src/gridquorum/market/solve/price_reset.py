@@ -1,4 +1,4 @@
-"""Returns a price that no site's cost supports to where the solve began, once, before the search ends.
+"""Resets a price that no site's cost supports, once, before the search ends.
 
 If every site is at a bound, a whole range of prices is optimal, and the search stops anywhere in it:
 
@@ -6,8 +6,11 @@ If every site is at a bound, a whole range of prices is optimal, and the search 
    that has converged stands still too, so a price stays if the imbalance has changed its sign near it.
 2. At a scarcity price, if the marginal site is held and the others cannot remove a few watts. The price is
    reset, and the first round's imbalance stays if it is well within the tolerance.
+3. With a premium at a limit that the sites keep, although their flow is that of the first round. Their last
+   watts of room pass for rounding, and would never undo that premium.
 
-If a cost does support the price, the search finds it again.
+Rules 1 and 2 return to the price at which the solve began. Rule 3 returns to the price without the limit,
+which at the grid connection is its tariff. If a cost does support the price, the search finds it again.
 """
 
 from typing import Final
@@ -15,7 +18,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.arrays import Mask, find_rows
 from gridquorum.market.exchange.certificate import ROUNDING_W, Tolerances
 from gridquorum.market.exchange.update import Observation
 from gridquorum.market.exchange.weights import (
@@ -26,7 +29,7 @@ from gridquorum.market.exchange.weights import (
     compute_steps,
 )
 from gridquorum.market.solve.search_state import RoundInput, Search
-from gridquorum.protocol.units import HEAT, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, Int64Array
 
 # A price has moved if it differs by this fraction of the first one and the floor, and far if by all of that.
 MOVED_PRICE_DIVISOR: Final = 200
@@ -77,10 +80,54 @@ def find_unsupported_prices(
     return is_reset | (slack_w != 0), slack_w
 
 
-def reset_prices(search: Search, is_reset: Mask) -> Search:
+def measure_limited_flows(search: Search, observation: Observation, round_input: RoundInput) -> Int64Array:
+    """Return by zone the flow beyond its upper limit, and in zone 0 the import that the sites need.
+
+    Neither depends on which sites the round asks, if it asks the grid connection.
+    """
+    zones = search.exchange.zones
+    flow_w: Int64Array = zones.tree.accumulate_subtrees(observation.accepted_flow_w) - zones.upper_w
+    flow_w[0] = search.imbalance_w
+    if (import_w := _get_import(search, round_input)) is not None:
+        flow_w[0, ELECTRICITY] += import_w
+    return flow_w
+
+
+def remove_unsupported_premiums(
+    search: Search, tolerances: Tolerances, observation: Observation, round_input: RoundInput
+) -> Int64Array:
+    """Return the prices of `tolerances` after rule 3."""
+    prices, zones, offer = tolerances.prices, search.exchange.zones, round_input.grid_offer
+    flow_w = measure_limited_flows(search, observation, round_input)
+    premiums, is_kept = zones.compute_premiums(prices), search.find_excesses() == 0
+    if offer is not None and (import_w := _get_import(search, round_input)) is not None:
+        premium = prices[0, ELECTRICITY] - offer.get_marginal_costs(flow_w[0, ELECTRICITY])
+        max_import_w = np.minimum(offer.max_import_w, offer.contract_w[1])
+        max_export_w = np.minimum(offer.max_export_w, offer.contract_w[0])
+        is_at_limit = import_w == np.where(premium > 0, max_import_w, -max_export_w)
+        premiums[0, ELECTRICITY] = premium * is_at_limit
+        is_kept[0] = search.imbalance_w * np.sign(premiums[0]) <= 0
+    has_moved = MOVED_PRICE_DIVISOR * np.abs(prices - search.first_prices) > tolerances.scales
+    is_unsupported = is_kept & has_moved & (flow_w == search.first_flow_w)
+    is_unsupported &= np.abs(premiums) > tolerances.max_offsets
+    # A price that the search has taken to its limit needs a release instead.
+    is_unsupported &= np.abs(prices) < search.exchange.max_price
+    lowered: Int64Array = prices - zones.tree.reduce_paths(np.add, premiums * is_unsupported)
+    return lowered
+
+
+def _get_import(search: Search, round_input: RoundInput) -> Int64Array | None:
+    """Return None unless the round asks a grid connection that has an offer."""
+    if (offer := round_input.grid_offer) is None:
+        return None
+    (row,) = find_rows(search.sites, np.array([offer.site]))
+    return None if row < 0 else -search.answers.power_w[row, ELECTRICITY]
+
+
+def reset_prices(search: Search, is_reset: Mask, new_prices: Int64Array) -> Search:
     """Change the next requests, which ask all sites. A reset price gets a cold solve's weights."""
-    exchange, requests, first_prices = search.exchange, search.exchange.requests, search.first_prices[0]
-    prices = np.where(is_reset, first_prices, requests.zone_prices)
+    exchange, requests = search.exchange, search.exchange.requests
+    prices = np.where(is_reset, new_prices, requests.zone_prices)
     weights = replace(exchange.weights, logarithms=exchange.weights.logarithms * ~is_reset)
     step_bits = compute_steps(
         exchange.width_w, weights.logarithms, exchange.step_scale, prices, exchange.zones

@@ -11,7 +11,7 @@ from gridquorum.market.exchange.certificate import Regrets, SiteRegrets, Toleran
 from gridquorum.market.exchange.update import Exchange, Observation, average_costs, sum_responses
 from gridquorum.market.exchange.weights import MIN_PERSISTENT_IMBALANCE_W, compute_steps
 from gridquorum.market.solve.active_set import have_prices_settled
-from gridquorum.market.solve.price_reset import find_unsupported_prices
+from gridquorum.market.solve.price_reset import find_unsupported_prices, remove_unsupported_premiums
 from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Phase, Proof, RoundInput, Search
 from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
 
@@ -68,8 +68,12 @@ def check_search(search: Search, observation: Observation) -> Search:
         return replace(search, evaluation=evaluation, is_idle=has_converged)
     if search.slack_w is None and search.step_count <= LONG_STEP_COUNT and not round_input.is_past_deadline:
         is_reset, slack_w = find_unsupported_prices(search, tolerances, volume_w, round_input)
-        if is_reset.any():
-            evaluation = replace(evaluation, is_reset=is_reset, needs_full_round=True)
+        lowered = remove_unsupported_premiums(search, tolerances, observation, round_input)
+        reset_prices = np.where(is_reset, search.first_prices[0], lowered)
+        if (is_reset := is_reset | (lowered != prices).any(0)).any():
+            evaluation = replace(
+                evaluation, is_reset=is_reset, reset_prices=reset_prices, needs_full_round=True
+            )
             return replace(search, slack_w=slack_w, evaluation=evaluation)
     is_optimal, outdated_ranks = _check_detached_bids(search, tolerances, regrets)
     blocking_sites = tuple(

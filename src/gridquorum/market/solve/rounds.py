@@ -115,6 +115,7 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
         is_past_deadline=is_balancing or (solve.is_past_search_deadline and not is_forced),
         history=bids.history,
         denier_prices=solve.denier_prices,
+        grid_offer=solve.grid_offer,
         detached_sites=tuple(np.flatnonzero(is_detached).tolist()),
         renewable_sites=tuple(np.flatnonzero(is_renewable).tolist()),
     )

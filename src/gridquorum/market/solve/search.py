@@ -50,7 +50,7 @@ from gridquorum.market.solve.active_set import (
     exclude_sites,
     include_all_sites,
 )
-from gridquorum.market.solve.price_reset import record_reversals, reset_prices
+from gridquorum.market.solve.price_reset import measure_limited_flows, record_reversals, reset_prices
 from gridquorum.market.solve.proofs import check_closing, check_search, is_closed
 from gridquorum.market.solve.search_state import (
     LONG_STEP_COUNT,
@@ -133,6 +133,8 @@ def evaluate_round(search: Search, answers: Answers, round_input: RoundInput) ->
     if search.prices is None and not search.is_cold:
         search = replace(search, first_imbalance_w=search.imbalance_w)
     observation = observe_answers(search, round_input)
+    if search.first_flow_w is None:
+        search = replace(search, first_flow_w=measure_limited_flows(search, observation, round_input))
     search = record_reversals(search, observation)
     is_step = _is_step(search, round_input, observation)
     search = _adapt_weights(search, previous, round_input, observation, is_step)
@@ -223,7 +225,9 @@ def open_round(search: Search, is_full: bool = False, standing_sites: Int64Array
     recent = RecentBids(round_input.history, asked.sites) if search.uses_secants else None
     exchange = update_exchange(asked.exchange, observation, evaluation.step_scale, pace, is_late, recent)
     asked = replace(asked, exchange=exchange, evaluation=None, verdict=None, failing_signs=None)
-    return asked if evaluation.is_reset is None else reset_prices(asked, evaluation.is_reset)
+    if evaluation.is_reset is None or evaluation.reset_prices is None:
+        return asked
+    return reset_prices(asked, evaluation.is_reset, evaluation.reset_prices)
 
 
 def observe_answers(search: Search, round_input: RoundInput) -> Observation:

@@ -15,6 +15,7 @@ from gridquorum.market.exchange.history import AnswerHistory
 from gridquorum.market.exchange.standing import AskedRows, StandingSites
 from gridquorum.market.exchange.update import Exchange, Observation
 from gridquorum.market.solve.errors import SolveError
+from gridquorum.market.solve.grid_offer import GridOffer
 from gridquorum.protocol.units import Int64Array
 
 # A search of this many steps asks all sites more often, and is not repeated for a price reset.
@@ -61,6 +62,7 @@ class RoundInput(Struct, frozen=True):
     renewable_sites: tuple[int, ...] = ()
     # By silent site whose row is older than the first prices: the prices that it last suited.
     denier_prices: dict[int, Int64Array] = field(default_factory=dict)
+    grid_offer: GridOffer | None = None
 
 
 class Proof(Struct, frozen=True):
@@ -98,8 +100,10 @@ class Evaluation(Struct, frozen=True):
     outdated_ranks: dict[int, int] = field(default_factory=dict)
     # The detached sites whose answers are all that the search lacks.
     blocking_sites: tuple[int, ...] = ()
-    # By market and interval: the prices that return to their first values.
+    # By market and interval: the prices that `price_reset.py` resets.
     is_reset: Mask | None = None
+    # By zone: the prices from which the search continues there.
+    reset_prices: Int64Array | None = None
     # After a failed closing: the search before it, whose next requests are still due.
     resumed: "Search | None" = None
 
@@ -142,6 +146,8 @@ class Search(Struct, frozen=True, dict=True):
     max_imbalance_w: Int64Array | None = None
     # In a warm search, the imbalance after the first round.
     first_imbalance_w: Int64Array | None = None
+    # See `price_reset.measure_limited_flows`.
+    first_flow_w: Int64Array | None = None
     # The imbalance that the exchange leaves; None until `price_reset.py` has been applied.
     slack_w: Int64Array | None = None
     proof: Proof | None = None
