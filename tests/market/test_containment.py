@@ -11,12 +11,13 @@ from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.outcome import ScheduleSummary
 from gridquorum.protocol.units import HORIZON, QWH_PER_KWH
+from gridquorum.simulation.events import SiteAttack, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from tests.attacks.payments import deliver_positions
 from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
 from tests.market.final_days import finalize_days
 from tests.market.limited_district import FLEXIBLE_SITE, PLANT, create_limited_scenario
-from tests.market.plant_district import create_load
+from tests.market.plant_district import create_load, create_site, list_final_failures
 from tests.market.records import replace_nested
 from tests.market.test_credit import (
     DEPOSIT_MICROS,
@@ -108,6 +109,26 @@ def test_site_that_withdraws_its_supply_too_slowly_for_admission_is_held_at_once
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 300_000
     assert district.run_solve().failure is None
     assert district.get_rows()[2].is_held
+    assert district.state.settlement.penalties.due_micros == {}
+
+
+def test_site_that_contradicts_itself_is_held_while_the_search_has_time():
+    """Site 2 bids as in the test above, in a solve that a retry could no longer finish."""
+    district = create_radial_district()
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 320_000
+    district.request_solve(2)
+    district.open_solve()
+    district.commit(district.create_bids())
+    history = district.state.solve.bids.history.discard(np.arange(len(district.sites)) == 2)
+    district.state = replace_nested(district.state, "solve.bids.history", history)
+    district.lower_w[2, 0] = district.upper_w[2, 0] = -200_000
+    # A costly plant, so that no proof of infeasibility ends the search.
+    district.lower_w[3, 0], district.demand_w[3, 0] = -200_000, 10 * district.slope_w[3, 0]
+    for _ in range(2):
+        district.commit(elapsed_ms=8000, closes_round=False)
+    end = district.run_solve()
+    assert (end.failure, end.is_retried) == (None, False)
+    assert np.flatnonzero([row.is_held for row in district.get_rows()]).tolist() == [2]
     assert district.state.settlement.penalties.due_micros == {}
 
 
@@ -226,6 +247,23 @@ def test_shortage_does_not_cut_a_need_that_has_not_caused_it(is_bought):
     assert run_with_retries(lambda: run_with_notices(district)).failure is None
     assert district.get_schedule_w()[3].max() == 25_000
     assert get_totals(district).first_cut_sites == (4,)
+
+
+def run_with_overloading_liar(plant_kw, events=()):
+    """The plant draws `plant_kw`, and bids its allowed draw behind the feeder of 1,000 kW."""
+    attack = SiteAttack(("plant",), "false_shortage", at_minute=-1)
+    scenario = create_limited_scenario("feeder", [create_load(50)], plant_kw, events=(attack, *events))
+    other = create_site("other", create_load(300), electricity=(2000, 0))
+    district = InProcessDistrict(replace(scenario, sites=(*scenario.sites, other)))
+    district.run_until(1)
+    return district
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_silent_site_outside_a_feeder_does_not_keep_a_liars_margin(is_silent):
+    district = run_with_overloading_liar(900, [SiteSilent(("other",), at_minute=-1)] * is_silent)
+    assert list_final_failures(district) == []
+    assert district.state.schedule.plan.power_w[PLANT, 0] == pytest.approx(900_000, abs=1000)
 
 
 def test_overload_does_not_cut_a_need_outside_its_feeder():

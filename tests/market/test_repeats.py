@@ -73,6 +73,20 @@ def test_provisional_prices_are_not_certified_while_their_denier_is_silent():
     assert district.state.solve_count == 3 + MAX_PROVISIONAL_INTERVAL_COUNT + 1, "only one solve is a repeat"
 
 
+def test_denier_that_bids_again_has_not_been_silent_for_two_hours():
+    district = open_warm_solve()
+    run_without_site(district)
+    end_ms = district.time_ms + (MAX_PROVISIONAL_INTERVAL_COUNT + 2) * INTERVAL_MS
+    while district.time_ms < end_ms - 6 * INTERVAL_MS:
+        run_without_site(district)
+    district.demand_w[1] += 100_000
+    district.open_solve()
+    district.commit(district.create_bids())
+    while district.time_ms < end_ms:
+        assert run_without_site(district).failure is None
+        assert district.state.schedule.plan.deniers == (SITE,)
+
+
 @pytest.mark.parametrize(("has_bid", "is_certified"), [(False, True), (True, False)])
 def test_silent_denier_no_longer_counts_at_the_prices_that_its_row_suited(has_bid, is_certified):
     """A discarded bid has shown that the row no longer suits its site."""

@@ -6,7 +6,6 @@ from pytest import approx
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, HORIZON
 from gridquorum.simulation.events import SiteSilent
-from tests.known_bugs import mark_known_bug
 from tests.market_scenarios.sites import (
     IMPORT_PRICE,
     create_flexible_load,
@@ -55,9 +54,7 @@ def test_load_that_fills_a_limit_pays_no_scarcity_price(start_district, kind):
     assert district.sum_lines("works", LineKind.TRADE) == approx(IMPORT_PRICE * 250, rel=0.05)
 
 
-@pytest.mark.parametrize(
-    "room_w", [150, pytest.param(20, marks=mark_known_bug("journal/bugs/bug-last-watts-count-as-scarce.md"))]
-)
+@pytest.mark.parametrize("room_w", [150, 20, 0])
 def test_load_within_the_slack_of_a_limit_pays_no_premium(start_district, kind, room_w):
     """A plan aims 200 W below this feeder's limit."""
     grid, feeders = create_limit(kind, 4000)

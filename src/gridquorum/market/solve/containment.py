@@ -71,7 +71,7 @@ def plan_containment(
             has_violator = (is_suspended & (bids.violation_counts > 0)).any()
             is_in_margin = find_excesses(bids.limits.history_w, signs) & (last.had_excess | has_violator)
             # The solve is repeated when a silent site returns, which may make a further cut needless.
-            missing_w = bids.max_width_w[find_silent_sites(solve)].sum()
+            missing_w = (bids.bounds_w.sum(2) * is_failing.any(2))[find_silent_sites(solve)].sum()
             if not is_in_margin.any() or missing_w >= np.abs(excess_w).max():
                 return _restore_cut_rows(bids, last, signs)
             has_no_margin = has_no_margin | is_in_margin

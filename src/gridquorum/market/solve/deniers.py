@@ -56,7 +56,10 @@ def update_missing_sites(solve: Solve) -> dict[int, MissingSite]:
     """Apply rules 2 and 5 to the ended `solve`."""
     new, missing_sites = MissingSite(solve.time_ms + MAX_PROVISIONAL_INTERVAL_COUNT * INTERVAL_MS), {}
     for site in _select_widest(solve, solve.is_awaited & find_silent_sites(solve)):
-        missing_sites[site] = _record_prices(solve, site, solve.missing_sites.get(site, new))
+        missing = solve.missing_sites.get(site, new)
+        if solve.tracker.heard_rounds[site]:
+            missing = replace(missing, end_ms=new.end_ms)
+        missing_sites[site] = _record_prices(solve, site, missing)
         if is_awaited_in_vain(solve, site):
             missing_sites[site] = replace(missing_sites[site], next_wait_ms=solve.time_ms + WAIT_SPACING_MS)
     return missing_sites

@@ -91,14 +91,16 @@ def exceeds_shift(solve: Solve, excess_w: Int64Array, tolerance_w: int) -> bool:
 
 
 def _rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple[int, ...]:
-    """Return the violators and the sites beyond their metered ranges, then those that moved towards the
-    imbalance from `standing_w`, then those without a recent bid."""
+    """Return the violators and the sites beyond their metered ranges, in this attempt or an earlier one, then
+    those that moved towards the imbalance from `standing_w`, then those without a recent bid."""
     bids, signs = (
         solve.bids,
         solve.exchange.zones.spread_signs(np.sign(find_failing_excesses(solve, tolerance_w))),
     )
     movement_w = ((bids.answers.power_w - standing_w) * signs).clip(0).sum((1, 2))
     is_implicated = (bids.violation_counts > 0) | _compute_excess(solve, signs).any((1, 2))
+    if (containment := solve.task.containment) is not None:
+        is_implicated |= containment.has_added.any((1, 2)) & (movement_w > tolerance_w)
     is_named = is_implicated | (bids.accepted_rounds == 0) | (movement_w > tolerance_w)
     is_named = (is_named | find_silent_sites(solve)) & ~solve.is_shared_limit
     order = np.lexsort((-movement_w, ~is_implicated))

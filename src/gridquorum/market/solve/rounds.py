@@ -5,6 +5,8 @@
 3. A site that has stopped answering gets its held vector if its last bid makes the solve fail. So it does if
    that bid denies the certificate and the search has time, since it answers prices that have since moved.
    That bid has shown that the held vector no longer suits the site, which thus denies until it bids again.
+4. A site whose bid fits no convex cost with its first can keep a search from converging. So a search that is
+   long, or no longer early, holds it for the rest of the solve. A retry could come too late.
 """
 
 import numpy as np
@@ -22,7 +24,7 @@ from gridquorum.market.solve.attendance import (
 from gridquorum.market.solve.overdue_prices import limit_overdue_prices
 from gridquorum.market.solve.renewals import find_renewable_sites, renew_requests
 from gridquorum.market.solve.search import evaluate_round, open_round, reopen_search, save_search
-from gridquorum.market.solve.search_state import Phase, RoundInput, Search, Verdict
+from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Phase, RoundInput, Search, Verdict
 from gridquorum.market.solve.slow_exchange import (
     advance_model,
     describe_slow_sites,
@@ -85,6 +87,9 @@ def _advance_search(solve: Solve, parameters: MarketParameters, has_new_site: bo
         solve = solve.replace_search(reopen_search(search))
     elif search.verdict is not None and solve.may_end:
         solve = _apply_verdict(solve, parameters.balance_tolerance_w)
+    elif sites := _list_contradicting_sites(solve):
+        bids = solve.bids.contain_sites(sites).discard_vectors(sites)
+        solve = replace(solve, bids=bids, search=reopen_search(search, bids.answers))
     if solve.has_ended:
         return replace(solve, round=solve.round + 1)
     if opened := open_slow_round(solve, was_overdue):
@@ -150,6 +155,16 @@ def _apply_verdict(solve: Solve, tolerance_w: int) -> Solve:
     staging, is_contained = solve.task.staging, solve.task.containment is not None
     is_proven &= staging.kind == StageKind.RELAX and not (is_contained and staging.relaxed_search)
     return solve.fail(FailureCause.INFEASIBLE if is_proven else FailureCause.UNCONVERGED)
+
+
+def _list_contradicting_sites(solve: Solve) -> list[int]:
+    """Apply rule 4 after a full round. In an overdue search, the others could not follow the jump."""
+    search = solve.search
+    is_long = search.step_count >= LONG_STEP_COUNT or not solve.task.budget.is_early(solve.time_ms)
+    if not is_long or search.phase != Phase.SEARCHING or search.standing is not None:
+        return []
+    sites: list[int] = np.flatnonzero(solve.bids.find_contradictions()).tolist()
+    return sites
 
 
 def _discard_bids(solve: Solve, sites: list[int]) -> Solve:
