@@ -266,6 +266,15 @@ def test_silent_site_outside_a_feeder_does_not_keep_a_liars_margin(is_silent):
     assert district.state.schedule.plan.power_w[PLANT, 0] == pytest.approx(900_000, abs=1000)
 
 
+def test_agent_warns_once_that_its_row_is_cut(caplog):
+    district = InProcessDistrict(create_limited_scenario("feeder", [create_load(300)], plant_kw=1500))
+    record_idle_day(district, [PLANT])
+    district.run_until(16)
+    assert district.agents[PLANT].row.is_cut
+    (message,) = (message for message in caplog.messages if "more collateral" in message)
+    assert message.startswith(f"site {PLANT}: ")
+
+
 def test_overload_does_not_cut_a_need_outside_its_feeder():
     scenario = create_limited_scenario("feeder", [create_load(300)], plant_kw=1500)
     plant, other, grid = scenario.sites

@@ -262,6 +262,12 @@ class AgentCore:
         # The first prices that the site has answered improve the fallback most.
         if self.row is None or (self.row.is_held and not row.is_held) or self._is_balancing:
             self._fallback_review_interval = 0
+        if row.is_cut and not (self.row and self.row.is_cut):
+            _logger.warning(
+                "site %d: its row is cut at its trading limit; except in a shortage or after missed rows, "
+                "more collateral raises that limit",
+                self.site,
+            )
         self._schedule_solve, self.row = schedule.solve, row
         plan = None
         if self._history is not None and self._history.solve == schedule.solve:
