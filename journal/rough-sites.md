@@ -101,7 +101,7 @@ A liar costs little by itself. But a large one's first jump makes the search har
 
 In the congested district of seed 1, the attacker `poison_warm_start` is a factory with a connection of 4 MW, behind a feeder of 3.6 MW whose limit counts on its standby plant. The first retry cuts it to its metered range of 2.6 MW,
 which still overloads the feeder by 0.6 MW. A bid within that range may not be refused, so the roll fails. Without the slow sites that took 117 rounds, of which three searches preceded the first retry.
-The failure is `unconverged` instead of `infeasible`, and names an oscillating site of 59 kW first, because the price limit is not raised while any site contradicts itself. Nothing was changed for this.
+The failure is `unconverged` instead of `infeasible`, and names an oscillating site of 59 kW first, because the price limit is not raised while any site contradicts itself. That guess was wrong: [a silent site elsewhere had blocked the next retry](bugs/bug-silent-site-shields-feeder-liar.md).
 
 ## Final figures
 
@@ -132,7 +132,7 @@ The [attack table](../tests/attacks/README.md#what-attacks-gain) ran at both com
 
 | Mode and attackers | Gain before | Gain after | Remark |
 | --- | --- | --- | --- |
-| `join_closing`, 10 | -194 | +631 | The worst other site loses 110 instead of 3. An earlier table had +648. Not traced. |
+| `join_closing`, 10 | -194 | +631 | The worst other site loses 110 instead of 3. An earlier table had +648. [Fixed](bugs/bug-bidding-denier-counts-as-silent.md). |
 | `join_closing`, the centre | -231 | -203 | |
 | `false_fallback`, 10 | -26,389 | -5,327 | |
-| `adaptive`, 40 | -14,190 | -8,653 | One feasible solve now fails, and the longest takes 60 s. Not traced. |
+| `adaptive`, 40 | -14,190 | -8,653 | One feasible solve now fails, and the longest takes 60 s. [Fixed](bugs/bug-contradicting-sites-use-up-solve.md). |

@@ -33,11 +33,21 @@ The price reset of `solve/price_reset.py` exists for such an overshoot. It skips
 
 That would pass the test, but only moves the window. A load at a feeder's limit got a scarcity price after 444 rounds, and two tests of [stalled searches](bug-rounding-stalls-search.md) failed. It was removed.
 
-## Options, none built
+## Options that were not built
 | Option | Risk |
 | --- | --- |
 | Test 3 accepts no imbalance where no site moves | A few watts [stall the search](bug-rounding-stalls-search.md). It would also raise the feeder's price to the maximum. |
 | Reset a cold solve's prices too | Its first prices are a guess below the tariff, so the search would overshoot again. |
 | Release all of the slack | The rounding of the rows could pass the limit. It does not help at the grid connection. |
 
-**Test:** `tests/market_scenarios/test_limits.py`, `test_load_within_the_slack_of_a_limit_pays_no_premium`, with 20 W of room below 4,000 kW.
+## Fix
+A reset failed only for lack of a target, and a limit has one: the price without it. That is the parent's price for a feeder, and the tariff for the grid connection.
+So a search that would end with a premium returns to that price once, if the sites keep the limit and their flow is still that of the first round (rule 3 of `solve/price_reset.py`). A cost that supports the premium brings it back.
+A first solve had no tariff, since that arrives with the first bid, and kept 0.297. It now takes that tariff in.
+
+With limits of 40, 1,000 and 4,000 kW, and 0, 5, 20, 40, 70 or 150 W of room, the prices after 1, 20 and 95 minutes were 0.200 at the grid connection, and 0.200 to 0.205 behind a feeder.
+
+**What remains.** A converged site stands still like a fixed one, so without the condition on the flow each congested search would run twice. If a flexible site behind the limit has moved to a bound, the last watts can still keep a premium.
+A load in a feeder's last 25 W raises its premium by up to 0.5% in a solve, which starts no reset.
+
+**Test:** `tests/market_scenarios/test_limits.py`, `test_load_within_the_slack_of_a_limit_pays_no_premium`, with 20 W and no room below 4,000 kW.
