@@ -59,7 +59,7 @@ The last needs no waiting, so no site can stretch a round by it.
 | `stalling` | 16 of 82; 254 | 17 of 84; 233 |
 | `restarting` | 51 of 87; 231 | 59 of 86; 226 |
 
-None of these had a violation. One version also repeated the pushes of sites whose bids were only lost. With `missing`, seed 314 then closed at a proof with a price that was 5.4% off, where its closing otherwise fails and the search goes on. So the certificate can pass that error.
+None of these had a violation. One version also repeated the pushes of sites whose bids were only lost. With `missing`, seed 314 then closed at a proof with a price that was 5.4% off, where its closing otherwise fails and the search goes on. So the certificate could pass that error, [until a later fix](bugs/bug-missed-rounds-end-swing-test.md).
 
 ## Silent sites
 They, and not the slow ones, keep plans provisional. At 400 congested sites, the first roll of each of four seeds had a silent denier, and rightly: its feeder's price went from 0.29 to 0.52, or from 0.17 to 2.15, while it had 58 to 334 kW of room.

@@ -1,6 +1,6 @@
 # A credit range can cut a certified plan at a usual price
 
-**Found by:** `python -m tests.oracle.differential --max-sites 40`, in 2 of 4,800 solves from seeds 430001 and 440001, and in 4 of 4,327 recorded ones. District 7050 shows it without `--max-sites`.
+**Found by:** `python -m tests.oracle.differential --max-sites 40`, in 2 of 4,800 solves from seeds 430001 and 440001, and in 4 of 4,327 recorded ones. District 7050 shows it without `--max-sites`, and district 5200015 with `--fault missing`, where a site's CHP fails and its heat is cut 16 kW below its fixed load.
 
 **Symptom:** A certified plan costs 1% to 13% more than the optimum, and a price can be over 90% too low.
 
@@ -36,4 +36,13 @@ A phantom buyer in a wash trade sends the same bids with the same account, and t
 | Deny the certificate while a row is cut | One member without credit would make every plan provisional, and change the others' trades. |
 | Give the oracle the ranges | The differential would pass, but only by a weaker promise. |
 
-None was built. The site still serves its loads beyond the cut row, and more collateral ends the cut. The promise on a certified plan's cost holds only for the ranges that the sites' credit allows.
+## A failed attempt
+A prototype widened every binding range of draw of a trusted site to its bounds, and made that plan provisional, with the site as its denier. The test above passed, and so did the 15 cases of wash trades and defaults in `tests/attacks`.
+But the price did not stay provisional until a meter had confirmed the power. Under `shell_hold` with the energy centre, at 100 sites, each of seven such plans was followed within 2 s by a repeat that kept the ranges, and certified a price of 120.
+The pair still lost 29,079, and the worst other site lost 218 instead of 176.
+
+Without that repeat, all plans would be provisional for as long as one member is cut, and their trades become final after two hours, while the power can be 24 hours ahead. So a member without money would still set final prices.
+A price without that power would need a second search in each solve, and rows that are not optimal at it. The prototype was not kept.
+
+## What a site can do
+Its agent now warns when a row is first cut (`test_agent_warns_once_that_its_row_is_cut` in `tests/market/test_containment.py`). The site still serves its loads beyond the cut row, and more collateral ends the cut. The promise on a certified plan's cost holds only for the ranges that the sites' credit allows.

@@ -4,11 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.core.columns import Axis, add_rows
-from gridquorum.market.solve import proofs, releases
+from gridquorum.market.solve import releases
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from tests.known_bugs import mark_known_bug
-from tests.market.records import replace_nested
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import (
@@ -165,21 +164,8 @@ def test_slowly_oscillating_price_is_damped():
     assert [verdict for verdict in run_district(410031, 7, 40) if verdict.list_violations()] == []
 
 
-def test_lost_bids_let_no_proof_pass_at_the_turning_point_of_a_price(monkeypatch):
-    """Whether its closing succeeds is chance, so the first proof must already be accurate."""
-    district, create_proof, proved_prices = StressedDistrict(314, 40), proofs._create_proof, []
-    driver = district.driver
-    driver.fault = "missing"
-    driver.run_solve(district.change_inputs())
-
-    def record_proof(search, *arguments):
-        proved_prices.append(search.prices[0])
-        return create_proof(search, *arguments)
-
-    monkeypatch.setattr(proofs, "_create_proof", record_proof)
-    driver.run_solve(district.change_inputs())
-    driver.state = replace_nested(driver.state, "schedule.plan.prices", proved_prices[0])
-    assert measure_price_error(driver, measure_schedule(driver).price_errors) <= MAX_PRICE_ERROR
+def test_missed_rounds_do_not_end_the_test_of_swings():
+    assert [verdict for verdict in run_district(314, 12, 40, "grid") if verdict.list_violations()] == []
 
 
 def test_damping_does_not_deny_the_certificate_while_the_grid_connection_misses_rounds():
