@@ -18,7 +18,10 @@ A higher limit for every search would make each shortage climb further, and publ
 
 **Cost.** A real shortage took one more round in each attempt, in three small districts. Sixteen further ramps and loads, half of them with a store, all got the plan of the same limit as a bound, in up to 510 rounds; six were provisional.
 
+**A later fix.** The last row stayed provisional, since no price beyond 1,024 units was published, on the guess that billing's integers hold no more. But bills multiply only capped prices, and the conversion to micros holds 2^40.
+That limit is gone, and all three rows are certified.
+
 **Still open.** The evidence is still a finite price. It covers 96 intervals at two thirds of `infeasible_price`, but not a coupling that multiplies a cost by more. A stage with on/off decisions, a correction, and a solve in which a site contradicts itself do not raise the limit.
-Ranges, margins and ramps are still released at the ordinary limit. A plan whose price passes 1,024 units stays provisional.
+Ranges, margins and ramps are still released at the ordinary limit.
 
 **Tests.** `tests/market/test_price_limits.py`.

@@ -5,11 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.exchange.update import MAX_PRICE
+from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import CurtailableLoad, Generator
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import (
     create_boiler_site,
@@ -52,15 +52,21 @@ def test_ramp_behind_a_feeder_gets_the_plan_of_the_same_limit_as_bounds(ramp_kw,
             expected_w[MILL, ELECTRICITY].mean(), abs=1000
         )
         lowest_price = (plan.prices + dict(plan.premiums)[0]).min()
-        assert -MAX_PRICE <= lowest_price < -district.state.roster.parameters.infeasible_price
-        assert plan.is_certified == (lowest_price > -MAX_PRICE)
+        assert lowest_price < -district.state.roster.parameters.infeasible_price and plan.is_certified
 
 
-@mark_known_bug("no price beyond MAX_PRICE can be published")
-def test_plan_whose_price_passes_the_published_limit_is_certified():
+def test_plan_whose_price_passes_the_largest_ordinary_limit_is_certified_and_billed_at_the_cap():
     district = InProcessDistrict(create_ramp_scenario(40, 12, is_feeder_limit=True))
     district.run_until(-14.9)
-    assert district.state.schedule.plan.is_certified
+    plan = district.state.schedule.plan
+    assert plan.is_certified and dict(plan.premiums)[0].min() < -MAX_PRICE
+    district.run_until(-14)
+    state = district.state
+    billed = [
+        item.get_node_prices(state.roster.topology.tree) for item in state.settlement.positions.values()
+    ]
+    assert np.min(billed) == -state.roster.parameters.billing.price_cap_micros_per_kwh
+    assert decode_snapshot(district.district.genesis, encode_state(state), State).schedule.plan.is_certified
 
 
 @pytest.mark.parametrize("is_feeder_limit", [True, False])

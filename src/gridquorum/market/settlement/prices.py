@@ -28,7 +28,7 @@ from gridquorum.protocol.units import (
 HISTORY_DAY_COUNT: Final = 7
 # A shift by an hour counts if it divides the distance from the usual prices by more than this.
 MIN_SHIFT_GAIN: Final = 2
-# No shadow price exceeds this.
+# No billed price exceeds this, even without a cap.
 MAX_PRICE_MICROS_PER_KWH: Final = 1 << 30
 
 ScarceIntervals = tuple[tuple[int, ...], ...]

@@ -8,7 +8,6 @@ HORIZON times the highest cost.
 2. Without the time for that, the solve is only UNCONVERGED. A correction gives up relief instead.
 3. An imbalance within the tolerance takes its price to any limit. That price is published, and starts the
    next search, as at the ordinary limit.
-4. No price beyond MAX_PRICE is published. A plan whose prices are limited to it is provisional.
 """
 
 from typing import Final
@@ -16,8 +15,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.exchange.update import MAX_PRICE, RAISED_PRICE_FACTOR
-from gridquorum.market.solve.search_state import Verdict
+from gridquorum.market.exchange.update import RAISED_PRICE_FACTOR
 from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.parameters import MarketParameters
@@ -52,11 +50,3 @@ def lower_shortage_prices(solve: Solve, parameters: MarketParameters) -> Solve:
     if (np.sign(zones.compute_premiums(lowered)) * np.sign(zones.compute_premiums(prices)) < 0).any():
         return solve
     return replace(solve, search=replace(solve.search, prices=lowered))
-
-
-def limit_published_prices(solve: Solve) -> Solve:
-    """Apply rule 4. Billing's integers hold no higher price."""
-    if (prices := solve.search.prices) is None or np.abs(prices).max() <= MAX_PRICE:
-        return solve
-    search = replace(solve.search, prices=prices.clip(-MAX_PRICE, MAX_PRICE), verdict=Verdict.PROVISIONAL)
-    return replace(solve, search=search)

@@ -17,7 +17,7 @@ from gridquorum.market.solve.errors import SolveError
 from gridquorum.market.solve.failures import describe_failure
 from gridquorum.market.solve.feeder_reversals import attribute_imbalance
 from gridquorum.market.solve.plan_checks import check_plan
-from gridquorum.market.solve.price_limits import limit_published_prices, lower_shortage_prices
+from gridquorum.market.solve.price_limits import lower_shortage_prices
 from gridquorum.market.solve.relief_prices import limit_relief_prices
 from gridquorum.market.solve.renewals import lacks_slow_answers
 from gridquorum.market.solve.repeats import create_repeat, is_repeat_due
@@ -30,7 +30,7 @@ from gridquorum.protocol.units import HORIZON
 
 def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -> tuple[State, int]:
     """Return the state with the schedule of the balanced `solve`, and that schedule's largest imbalance."""
-    solve = limit_published_prices(lower_shortage_prices(solve, state.roster.parameters))
+    solve = lower_shortage_prices(solve, state.roster.parameters)
     priced = remove_residual_prices(limit_relief_prices(state.roster.topology, solve))
     if (result := priced.get_result()) is None:
         raise SolveError(f"solve {solve.number} has not ended in balance")
