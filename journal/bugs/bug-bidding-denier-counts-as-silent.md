@@ -7,7 +7,7 @@ and that time ran from its first silence, although these sites had bid again aft
 
 **Fix.** The two hours begin again with each solve in which the site is heard (`solve/deniers.py`). The ten then lose 196, and the worst other site loses 3 instead of 110.
 
-**What remains.** The same ten sites gain 632 by being silent for all 150 minutes. Forty attackers still gain 790; it was not traced whether a solve hears them.
+**What remains.** The same ten sites gain 632 by being silent for all 150 minutes. Forty attackers still gain 790 in that way: without them no solve needs a closing, so they never bid.
 Such a silence is a faked derating, which the meters cannot tell from a real one, and they could bid those rows instead.
 
 **Cost.** A site that bids once every two hours keeps the plans provisional. One that answered the first round of each solve could do so before.

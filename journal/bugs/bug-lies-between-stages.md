@@ -17,6 +17,10 @@
 | Where every switching site buys | Voided its cap by buying back a few W | Gained as soon as one honest engine ran |
 | Where added purchases pass all sales (chosen) | Capped | Gains only behind larger sales |
 
+**A failed attempt at the first case.** A prototype started a repair once a price passed the relaxed one by an eighth plus 0.02, instead of by all of it plus 0.1. The markup of 0.30 then started the rival, and its test passed.
+But three generated districts of 30 sites took 27.1 rounds for a warm solve instead of 19.9, and 47.7 instead of 23.0 for drift. A smaller markup still pays, and by reasoning a liar can add one in each solve,
+since a published price widens the next solve's band. It was not kept.
+
 **Still open.** Billing each switching site at the worse of the firm and the capped price would close the second case. It needs a new line in bills, statements and the checker, and a use for the surplus.
 
 **Tests.** `test_markup_within_the_band_earns_nothing` and the last case of `test_buyer_that_hides_its_demand_from_the_relaxed_stage_pays_the_scarce_price` are expected to fail.
