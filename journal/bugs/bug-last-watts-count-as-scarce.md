@@ -43,7 +43,7 @@ That would pass the test, but only moves the window. A load at a feeder's limit 
 ## Fix
 A reset failed only for lack of a target, and a limit has one: the price without it. That is the parent's price for a feeder, and the tariff for the grid connection.
 So a search that would end with a premium returns to that price once, if the sites keep the limit and their flow is still that of the first round (rule 3 of `solve/price_reset.py`). A cost that supports the premium brings it back.
-A first solve had no tariff, since that arrives with the first bid, and kept 0.297. It now takes that tariff in.
+A first solve had no tariff, since that arrives with the first bid, and kept 0.297. It now takes that tariff in. Corrections are left out: with the reset, three of their tests failed, one by a second correction in an interval's last seconds.
 
 With limits of 40, 1,000 and 4,000 kW, and 0, 5, 20, 40, 70 or 150 W of room, the prices after 1, 20 and 95 minutes were 0.200 at the grid connection, and 0.200 to 0.205 behind a feeder.
 

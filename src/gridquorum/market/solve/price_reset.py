@@ -7,7 +7,7 @@ If every site is at a bound, a whole range of prices is optimal, and the search 
 2. At a scarcity price, if the marginal site is held and the others cannot remove a few watts. The price is
    reset, and the first round's imbalance stays if it is well within the tolerance.
 3. With a premium at a limit that the sites keep, although their flow is that of the first round. Their last
-   watts of room pass for rounding, and would never undo that premium.
+   watts of room pass for rounding, and would never undo that premium. A correction has no time for this.
 
 Rules 1 and 2 return to the price at which the solve began. Rule 3 returns to the price without the limit,
 which at the grid connection is its tariff. If a cost does support the price, the search finds it again.
@@ -108,7 +108,7 @@ def remove_unsupported_premiums(
         premiums[0, ELECTRICITY] = premium * is_at_limit
         is_kept[0] = search.imbalance_w * np.sign(premiums[0]) <= 0
     has_moved = MOVED_PRICE_DIVISOR * np.abs(prices - search.first_prices) > tolerances.scales
-    is_unsupported = is_kept & has_moved & (flow_w == search.first_flow_w)
+    is_unsupported = is_kept & has_moved & (flow_w == search.first_flow_w) & (not round_input.is_correction)
     is_unsupported &= np.abs(premiums) > tolerances.max_offsets
     # A price that the search has taken to its limit needs a release instead.
     is_unsupported &= np.abs(prices) < search.exchange.max_price

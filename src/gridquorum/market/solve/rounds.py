@@ -121,6 +121,7 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
         history=bids.history,
         denier_prices=solve.denier_prices,
         grid_offer=solve.grid_offer,
+        is_correction=solve.correction is not None,
         detached_sites=tuple(np.flatnonzero(is_detached).tolist()),
         renewable_sites=tuple(np.flatnonzero(is_renewable).tolist()),
     )

@@ -63,6 +63,7 @@ class RoundInput(Struct, frozen=True):
     # By silent site whose row is older than the first prices: the prices that it last suited.
     denier_prices: dict[int, Int64Array] = field(default_factory=dict)
     grid_offer: GridOffer | None = None
+    is_correction: bool = False
 
 
 class Proof(Struct, frozen=True):
