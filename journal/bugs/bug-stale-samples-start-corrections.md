@@ -18,6 +18,16 @@ ages of up to 10 ms none. The meter guide now asks for the time at which the met
 **Still open:** Drift has no such bound. With the default card and ages of up to 1 s, constant loads of 1,800 kW at 1, 3 and 8 sites had 19, 14 and 9 drift solves in an hour, and shifts of up to 22 kW.
 With ages of 0 they had none. Every plan balanced. `test_constant_load_starts_no_drift_solve` is expected to fail.
 
+**Attempt for drift:** Every meter was treated as a coarse one, so that its deviation is its proved mean so far, clipped to the bounds of its latest span.
+A 600 kW load with ages of up to 1 s ran in process, under a threshold of 10 kW. Each step was made at three times.
+
+| | Needless solves in an hour | Seconds to a solve after 15 kW | 30 kW | 90 kW | 200 kW |
+| --- | --- | --- | --- | --- | --- |
+| As it is | 16 | 8, 32, 38 | 6, 14, 38 | 6, 8, 8 | 4, 6, 8 |
+| With the bound | 0 | 32, **92**, 38 | 6, 30, 38 | 14, 12, 12 | 4, 8, 8 |
+
+It was not kept. An age of 1 s hides 10 kW of this load for 60 s, so a bound must miss the deadline for a step just above the threshold. It would also delay every meter with the default card, whose samples are mostly fresh.
+
 **Tests:** `tests/market/test_stale_samples.py` and `tests/market/test_error_bounds.py`.
 
 **No bug:** With default cards, `test_need_that_the_district_cannot_meet_fails_solves_and_costs_nothing` has failed solves two intervals sooner. They are corrections of a real excess of 2.8 MW, and the same rolls fail as with exact cards.
