@@ -6,6 +6,9 @@
 - **Fix.** The new installation starts at the record's time if the old meter has counted nothing since and its closing registers are known. Those refund any estimate, so nothing is billed twice. The new meter's energy in final days is late energy, as a backdated joiner's is. Without opening registers, its first reading stands in for them.
 - **Tests.** `test_exchange_that_names_a_final_day_bills_the_new_meters_energy_once`. `open_days.install_meter` now accepts a final day without opening registers, so the test of that refusal covers only `remove_meter`.
 - **Cost and limits.** The old installation is stored as ending with the final days, so it overlaps its successor. Without opening registers, the time up to the first reading is not billed if it is final. That is read from the code.
-- **Still open.** If a ruling has charged the gap before the record, the liable site pays twice, and an adjustment has to return that. Expected failure: `test_backdated_exchange_refunds_the_restitution_for_its_energy`.
+- **After a ruling.** If a ruling had charged the gap before the record, the liable site paid twice.
 - **Reverted attempt.** The final runs remembered each restitution for 70 days, and the balance's late energy from before the ruling refunded it first. The money tester, a model, then backdated a neighbour's join to before a theft. That refunded 62.49 of the thief's 109.21, so the theft paid.
   A first interval for each restitution would not suffice: a restitution also excludes the balance's steady error, and late energy can be part of that.
+- **Second fix.** A [kept restitution](bug-ruling-empties-other-case.md) has the intervals of its doubt, and only the late energy of those intervals refunds it. Energy that began before the doubt counts only if it exceeds twice the band of the meters' errors, 7% of the balance's energy by default, since no steady error can contain that.
+  Subtracting the steady error that the ruling had excluded was rejected: a check meter that reads low hides part of the joiner's energy in it, and the thief would gain that part.
+  The late energy counts evenly over its intervals, since no reading dates it. Tests: `test_backdated_exchange_refunds_the_restitution_for_its_energy` and `test_backdated_join_leaves_a_thief_the_cost_of_its_theft`.

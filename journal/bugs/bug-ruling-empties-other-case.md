@@ -12,9 +12,15 @@
 
 **Second fix:** Liable sites whose rulings take effect in one interval share the gap by their energy, since no reading shows each one's part.
 
-**Still open:** If their rulings take effect in different intervals, without a case for the gap, the first pays all of it.
+If their rulings took effect in different intervals, without a case for the gap, the first still paid all of it.
 
 **Reverted attempt:** A ruling of liability waited for the other sites' cases. A gap case that opened meanwhile outranked it, so the money tester's first thief paid 0 instead of 80.00, and a later one 146.05 instead of 66.00.
 Applying the ruling when that case opens would charge the first site for the start of the later gap. A sound fix has to set the balance aside at the first ruling. `test_restitution_awaits_no_other_meters_case` fails with the attempt.
 
-**Expected failure.** `test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case` in `tests/final_run/test_rulings.py`.
+**Third fix:** The first ruling takes effect at once, as before, and its restitution is kept with each site's energy and the number of cases so far (`settlement/restitutions.py`).
+If a meter's case of that balance which was open then finds a site liable, the same amount is split again, and both bills get the difference. No ruling waits, so a later gap stays apart from the first.
+The second site's payouts stay blocked by that amount until its bill.
+
+**Cost:** Up to 256 restitutions in the state, each for 70 days and with a packed table of the sites' energy. A restitution from before the upgrade is not revised.
+
+**Test:** `test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case` and `test_other_case_takes_no_part_of_a_restitution` in `tests/final_run/test_rulings.py`.

@@ -44,7 +44,6 @@ def settle_days(district, readings, rulings=(), ruling_index=1):
     return ledger
 
 
-@mark_known_bug("journal/bugs/bug-exchange-signed-after-final-day.md")
 @pytest.mark.parametrize("liable_site", [0, 2])
 @pytest.mark.parametrize("ruling_index", [70, HORIZON - 1])
 def test_backdated_exchange_refunds_the_restitution_for_its_energy(ruling_index, liable_site):
@@ -74,6 +73,50 @@ def test_backdated_exchange_refunds_the_restitution_for_its_energy(ruling_index,
     amounts_micros = [item.sum_lines(*ENERGY_KINDS)[: district.grid] for item in (ledger, expected)]
     assert amounts_micros[0] == pytest.approx(amounts_micros[1], abs=1_000_000)
     assert ledger.days.history.balancing_micros == pytest.approx(0, abs=1_000_000)
+
+
+def settle_late_join(district, start, rulings=(), ruling_index=1):
+    """Site 5 draws from interval `start` on, and joins once the first day is final."""
+    site, readings = 5, district.sign_all_readings()
+    others = [meter for meter in range(district.meter_count) if meter != site]
+    ledger = Ledger(district.network, [district.describe_meter(meter) for meter in others])
+    ledger.add_readings({index: readings[meter] for index, meter in enumerate(others)})
+    record_intervals(ledger, district, ruling_index)
+    record_intervals(ledger, district, ruling_index + 1, rulings=rulings)
+    record_intervals(ledger, district, HORIZON + 10)
+    ledger.finish_runs()
+    record_intervals(ledger, district)
+    old, joiner = district.network, district.grid + 1
+    rows = np.r_[:joiner, site]
+    ledger.network = replace(old, site_nodes=old.site_nodes[rows], connections_w=old.connections_w[rows])
+    meter = district.describe_meter(site, start * INTERVAL_MS)._replace(site=joiner)
+    ledger.days = open_days.install_meter(ledger.days, meter)
+    ledger.add_readings({len(others): readings[site][start:]})
+    ledger.finish_runs()
+    return ledger
+
+
+def create_joiner_district(start, energy_wh):
+    district = District(0, day_count=2, load_range_wh=LOADS_WH, error_fraction=0)
+    district.prices[:] = 200_000
+    district.rows_wh[5] = district.true_wh[5] = 0
+    district.true_wh[5, 0, start:] = energy_wh
+    district.network.connections_w[5, 0] = 0, 8 * energy_wh
+    district.rows_wh[-1] = -district.rows_wh[:-1].sum(0)
+    district.update_flows()
+    return district
+
+
+@pytest.mark.parametrize(
+    ("start", "energy_wh"), [(0, 2_000), (20, 2_000), (70, 2_000), (70, 30_000), (90, 2_000)]
+)
+def test_backdated_join_leaves_a_thief_the_cost_of_its_theft(start, energy_wh):
+    """The joiner's energy is part of the steady error, of the restitution, or of neither."""
+    district = create_joiner_district(start, energy_wh)
+    district.gains[1, 0, 60:84] = 0.5
+    ledger = settle_late_join(district, start, [GapRuling(2, Verdict.SITE_LIABLE, 1)], 85)
+    stolen_micros = 200 * (district.true_wh - district.metered_wh)[1, 0].sum()
+    assert ledger.sum_lines(LineKind.RESTITUTION)[1] == pytest.approx(stolen_micros, rel=0.01)
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -4,15 +4,15 @@ from itertools import permutations
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.market.credit.cases import Case, Cases, Resolution
-from gridquorum.market.settlement.interval_terms import GapRuling, list_gap_rulings
+from gridquorum.market.settlement.interval_terms import GapRuling, list_gap_rulings, list_liable_cases
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.outcome import Clearance, Flag
-from tests.final_run.districts import District, record_intervals, start_ledger
+from tests.final_run.districts import FIRST_INTERVAL, District, record_intervals, start_ledger
 from tests.final_run.test_balances import settle_with_ruling
-from tests.known_bugs import mark_known_bug
 
 
 def create_resolution(site, rule, verdict, liable_site=None, feeder=0, clearance=Clearance.RULING):
@@ -78,25 +78,66 @@ def test_thief_pays_for_no_meter_errors_while_its_gap_is_in_doubt(check_meter_ga
     )
 
 
-@pytest.mark.parametrize(
-    "first_count", [2, pytest.param(1, marks=mark_known_bug("journal/bugs/bug-ruling-empties-other-case.md"))]
-)
-def test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case(first_count):
-    """`first_count` of the rulings are in one interval, and the rest in the next."""
-    district = District(0, day_count=2, load_range_wh=(100_000, 100_001))
-    district.prices[:], district.gains[[0, 2], 0, 40:110] = 200_000, 0.5
-    resolutions = [create_resolution(site, "meter_rollback", Verdict.SITE_LIABLE, site) for site in (0, 2)]
+def settle_thefts(rulings_by_index, thieves=(0, 2), day_count=2):
+    """Return the restitutions. Each item has the arguments of `record_rulings`."""
+    district = District(0, day_count=day_count, load_range_wh=(100_000, 100_001))
+    district.prices[:], district.gains[list(thieves), 0, 40:110] = 200_000, 0.5
     ledger = start_ledger(district)
     ledger.add_readings(district.sign_all_readings())
-    record_intervals(ledger, district, 120)
-    first, second = resolutions[:first_count], resolutions[first_count:]
-    record_intervals(ledger, district, 121, rulings=list_rulings(first, second))
-    record_intervals(ledger, district, 122, rulings=list_rulings(second, ()))
+    for index, arguments in rulings_by_index.items():
+        record_intervals(ledger, district, index)
+        record_rulings(ledger, district, *arguments)
     record_intervals(ledger, district)
     ledger.finish_runs()
-    restitutions_micros = ledger.sum_lines(LineKind.RESTITUTION)
+    return ledger.sum_lines(LineKind.RESTITUTION), (district.true_wh - district.metered_wh)[:, 0].sum(1)
+
+
+def record_rulings(ledger, district, resolved, unresolved=()):
+    open_cases = {item.flag.case: Case(item.flag, {}, {}) for item in unresolved}
+    case_count = max(item.flag.case for item in (*resolved, *unresolved))
+    cases = Cases(open_cases, {}, case_count, tuple(resolved))
+    position = district.create_position(ledger.days.next_interval - FIRST_INTERVAL)
+    ledger.record_interval(position, rulings=list_gap_rulings(cases), liable_cases=list_liable_cases(cases))
+
+
+def create_numbered_resolution(number, site, rule="meter_rollback", verdict=Verdict.SITE_LIABLE):
+    resolution = create_resolution(site, rule, verdict, site if verdict == Verdict.SITE_LIABLE else None)
+    return replace(resolution, flag=replace(resolution.flag, case=number))
+
+
+FIRST, SECOND = create_numbered_resolution(1, 0), create_numbered_resolution(2, 2)
+LATER_GAP = create_numbered_resolution(3, None, "feeder_gap", Verdict.DISMISSED)
+
+
+@pytest.mark.parametrize(
+    "rulings_by_index",
+    [
+        {120: ([FIRST, SECOND],)},
+        {120: ([FIRST], [SECOND]), 121: ([SECOND],)},
+        {120: ([SECOND], [FIRST]), 200: ([FIRST],)},
+        {120: ([FIRST], [SECOND]), 130: ([SECOND], [LATER_GAP])},
+    ],
+    ids=["one interval", "next interval", "next day", "beside a later gap case"],
+)
+def test_two_liable_sites_each_pay_a_part_of_a_gap_without_a_case(rulings_by_index):
+    restitutions_micros, stolen_wh = settle_thefts(rulings_by_index, day_count=3)
     assert np.flatnonzero(restitutions_micros).tolist() == [0, 2]
-    stolen_wh = (district.true_wh - district.metered_wh)[[0, 2], 0].sum(1)
     assert restitutions_micros[[0, 2]] / restitutions_micros.sum() == pytest.approx(
-        stolen_wh / stolen_wh.sum(), abs=0.1
+        stolen_wh[[0, 2]] / stolen_wh.sum(), abs=0.1
     )
+    assert restitutions_micros.sum() == pytest.approx(200 * stolen_wh.sum(), rel=0.02)
+
+
+@pytest.mark.parametrize(
+    "rulings_by_index",
+    [
+        {120: ([FIRST],), 121: ([SECOND],)},
+        {120: ([FIRST], [SECOND]), 121: ([create_numbered_resolution(2, 2, verdict=Verdict.DISMISSED)],)},
+        {120: ([create_numbered_resolution(1, 0, "feeder_gap")], [SECOND]), 121: ([SECOND],)},
+    ],
+    ids=["opened later", "dismissed", "the gap's own case"],
+)
+def test_other_case_takes_no_part_of_a_restitution(rulings_by_index):
+    restitutions_micros, stolen_wh = settle_thefts(rulings_by_index, thieves=[0])
+    assert restitutions_micros[0] == pytest.approx(200 * stolen_wh[0], rel=0.02)
+    assert abs(restitutions_micros[2]) < restitutions_micros[0] / 100

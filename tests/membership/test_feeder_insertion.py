@@ -73,7 +73,7 @@ def test_dismissed_gap_keeps_its_weights_across_an_insertion():
             np.arange(len(parents)) == ROOT,
         )
         accounts, _, postings = settle_gaps(
-            network, accounts, values, is_in_doubt, np.array(gross_wh), rulings
+            network, accounts, values, is_in_doubt, np.array(gross_wh), rulings, 0
         )
     assert postings[0].amounts_micros.tolist() == [1500, 500]
 

@@ -23,6 +23,7 @@ from gridquorum.market.settlement.interval_terms import (
     freeze_limit,
     freeze_terms,
     list_gap_rulings,
+    list_liable_cases,
 )
 from gridquorum.market.settlement.late_corrections import cancel_late_trade
 from gridquorum.market.settlement.open_days import record_interval
@@ -98,6 +99,7 @@ def freeze_interval(
         redispatch,
         denials=list_last_denials(topology.tree, position),
         rulings=list_gap_rulings(credit.cases),
+        liable_cases=list_liable_cases(credit.cases),
         claims=[freeze_claim(topology.members, claim, position, redispatch) for claim in claims],
         overrun_price_micros_per_kwh=min(parameters.shared_limit.excess_price_micros_per_kwh or cap, cap),
         limit=freeze_limit(topology.members, interval),

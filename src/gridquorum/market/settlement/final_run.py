@@ -45,8 +45,9 @@ from gridquorum.market.settlement.exposure import (
 )
 from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
-from gridquorum.market.settlement.late_refunds import move_late_refunds
+from gridquorum.market.settlement.late_refunds import move_late_refunds, refund_restitutions
 from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, share_pools, sum_postings
+from gridquorum.market.settlement.restitutions import add_liable_sites, post_revisions
 from gridquorum.market.settlement.shown_ranges import ShownRanges, measure_shown_ranges
 from gridquorum.market.settlement.suspense import (
     SuspenseAccounts,
@@ -210,7 +211,14 @@ def _charge_intervals(
         if index == 0:
             # Late energy was part of its balance's gap in the days of its estimate, so it returns there.
             late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
-            values = values._replace(gaps_micros=values.gaps_micros + sum_residuals(network, late_micros))
+            gaps_micros = values.gaps_micros + sum_residuals(network, late_micros)
+            revised, refunds_micros = refund_restitutions(day, run.opening_anchors, suspense)
+            np.add.at(gaps_micros, [item.node for item in revised], refunds_micros)
+            postings += post_revisions(suspense.restitutions, revised, network.site_count)
+            values, suspense = (
+                values._replace(gaps_micros=gaps_micros),
+                replace(suspense, restitutions=revised),
+            )
             postings += (Posting(LineKind.CORRECTION, *item) for item in enumerate(late_micros[sites].T))
             utility = record_late_flows(
                 network, utility, interval, day.late.energy_wh[:, ELECTRICITY], late_micros[:, ELECTRICITY]
@@ -218,7 +226,9 @@ def _charge_intervals(
             suspense, rulings = resume_rulings(
                 network, suspense, energy, day.late.energy_wh, day.is_in_doubt[:, 0]
             )
-        rulings += terms[index].rulings
+        revised = add_liable_sites(suspense.restitutions, terms[index].liable_cases)
+        postings += post_revisions(suspense.restitutions, revised, network.site_count)
+        suspense, rulings = replace(suspense, restitutions=revised), rulings + terms[index].rulings
         is_in_doubt = day.is_in_doubt[:, index].copy()
         is_in_doubt[[ruling.node for ruling in rulings]] = True
         due_rulings = select_due_rulings(network, energy, rulings)
@@ -226,7 +236,9 @@ def _charge_intervals(
             new_rulings = [item for own in terms[: index + 1] for item in own.rulings if item in rulings]
             suspense = carry_rulings(network, suspense, energy, new_rulings)
             due_rulings = list(rulings)
-        gaps = settle_gaps(network, suspense, values, is_in_doubt, energy.gross_wh[sites], due_rulings)
+        gaps = settle_gaps(
+            network, suspense, values, is_in_doubt, energy.gross_wh[sites], due_rulings, interval
+        )
         rulings = tuple(ruling for ruling in rulings if ruling not in due_rulings)
         rents_micros = trades.sum_lines(LineKind.RENT, (ELECTRICITY,))
         returned_micros = rents_micros + trades.sum_lines(LineKind.FEEDER_SHORTFALL, (ELECTRICITY,))

@@ -43,6 +43,17 @@ class GapRuling(Record, frozen=True):
     node: int
     verdict: Verdict
     liable_site: int | None = None
+    # The gap's own case decides alone, and has 0. Otherwise the balance's cases up to this number that are
+    # still open concern the same gap.
+    case_count: int = 0
+
+
+class LiableCase(Record, frozen=True):
+    """A meter's case whose ruling has found `site` liable."""
+
+    node: int
+    number: int
+    site: int
 
 
 class FrozenClaim(Record, frozen=True):
@@ -89,6 +100,7 @@ class IntervalTerms(Record, frozen=True):
     resold_deviations_w: PackedTable
     denials: tuple[Denial, ...]
     rulings: tuple[GapRuling, ...]
+    liable_cases: tuple[LiableCase, ...]
     claims: tuple[FrozenClaim, ...]
     # What a flow beyond a shared limit costs; see `overruns.py`. Without one, it is the price cap.
     overrun_price_micros_per_kwh: int
@@ -145,7 +157,12 @@ def list_gap_rulings(cases: Cases) -> list[GapRuling]:
     rulings = [
         (
             _rank_case(flag, ruling.verdict),
-            GapRuling(get_node(flag.feeder), ruling.verdict, ruling.liable_site),
+            GapRuling(
+                get_node(flag.feeder),
+                ruling.verdict,
+                ruling.liable_site,
+                cases.case_count * (flag.rule not in GAP_RULES),
+            ),
         )
         for flag, ruling in map(astuple, cases.resolutions)
         if has_gap_account(flag)
@@ -157,6 +174,15 @@ def list_gap_rulings(cases: Cases) -> list[GapRuling]:
     ]
     max_ranks = {node: rank for rank, node in sorted(ranks)}
     return [ruling for rank, ruling in rulings if rank == max_ranks[ruling.node]]
+
+
+def list_liable_cases(cases: Cases) -> list[LiableCase]:
+    """Also those that another case outranks, since that may have opened after the gap that they share."""
+    return [
+        LiableCase(get_node(flag.feeder), flag.case, ruling.liable_site)
+        for flag, ruling in map(astuple, cases.resolutions)
+        if has_gap_account(flag) and flag.rule not in GAP_RULES and ruling.verdict == Verdict.SITE_LIABLE
+    ]
 
 
 def _rank_case(flag: Flag, verdict: Verdict | None) -> tuple[bool, bool]:
@@ -176,6 +202,7 @@ def freeze_terms(
     claims: Sequence[FrozenClaim] = (),
     overrun_price_micros_per_kwh: int = 0,
     limit: LimitTerms | None = None,
+    liable_cases: Sequence[LiableCase] = (),
 ) -> IntervalTerms:
     node_prices = get_last_prices(position, network.tree)
     values_micros = compute_values(position.power_w, network.tree.spread_to_sites(node_prices))
@@ -218,6 +245,7 @@ def freeze_terms(
         pack_table(resold_w * network.is_member[:, None]),
         tuple(denials),
         tuple(rulings),
+        tuple(liable_cases),
         tuple(claims),
         overrun_price_micros_per_kwh,
         limit,

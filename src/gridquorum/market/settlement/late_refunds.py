@@ -2,26 +2,62 @@
 
 Late energy was part of its balance's gap in earlier days, which the sites shared by those days' weights. It
 returns through today's pools, so one further line exchanges today's shares of it for the earlier ones.
+Where a ruling has charged that gap, it refunds the restitution instead.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
+from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.packed_tables import read_rows
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.installations import Anchors
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.reconciliation.day_validation import DayValidation
+from gridquorum.market.reconciliation.residuals import get_band_ppm
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.charges import sum_residuals
 from gridquorum.market.settlement.pools import share_losses, share_pool, sum_by_site
+from gridquorum.market.settlement.restitutions import Restitution
 from gridquorum.market.settlement.suspense import SuspenseAccounts
 from gridquorum.market.settlement.utility_accounts import EnergySpan
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.final_bills import Pool
-from gridquorum.protocol.units import HEAT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import HEAT, MARKET_COUNT, QWH_PER_WH, Int64Array
+
+
+def refund_restitutions(
+    day: DayValidation, anchors: Anchors, suspense: SuspenseAccounts
+) -> tuple[tuple[Restitution, ...], Int64Array]:
+    """Return the revised restitutions, and the refunds by restitution and market.
+
+    `anchors` and `suspense` are those of the day's start. A carried ruling settles its late energy itself.
+    """
+    network, counts = day.network, _count_late_intervals(day, anchors)
+    first_intervals = day.window.first_interval - counts
+    carried_nodes = {ruling.node for ruling in suspense.carried_rulings}
+    refunds_micros = np.zeros((len(suspense.restitutions), MARKET_COUNT), np.int64)
+    for item, refund_micros in zip(suspense.restitutions, refunds_micros, strict=True):
+        overlap_counts = (item.end_interval - np.maximum(first_intervals, item.first_interval)).clip(0)
+        if item.node in carried_nodes or not overlap_counts.any():
+            continue
+        late_wh = np.asarray(day.late.energy_wh.astype(object) * overlap_counts // counts.clip(1), np.int64)
+        # A restitution excludes the balance's steady error. Energy that began before the doubt may be part of
+        # that, unless it exceeds the whole range of such errors.
+        throughput_wh = read_rows(item.weights_wh, np.arange(network.site_count)).sum(0)
+        max_steady_wh = throughput_wh * 2 * get_band_ppm(network.parameters) // PPM
+        late_wh *= (first_intervals >= item.first_interval) | (np.abs(late_wh) > max_steady_wh)
+        gaps_micros = sum_residuals(network, compute_values(QWH_PER_WH * late_wh, day.late.prices))
+        refund_micros[:] = np.minimum(-gaps_micros[item.node], item.amounts_micros).clip(0)
+    revised = tuple(
+        replace(item, amounts_micros=tuple((item.amounts_micros - refund_micros).tolist()))
+        for item, refund_micros in zip(suspense.restitutions, refunds_micros, strict=True)
+    )
+    return revised, refunds_micros
 
 
 def move_late_refunds(
@@ -35,7 +71,10 @@ def move_late_refunds(
     network, end_interval = day.network, day.window.first_interval
     late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices).astype(object)
     counts, moved_micros = _count_late_intervals(day, anchors), np.zeros(network.site_count, np.int64)
-    is_pooled = _find_pooled_nodes(day, suspense)
+    is_pooled, (_, refunds_micros) = (
+        _find_pooled_nodes(day, suspense),
+        refund_restitutions(day, anchors, suspense),
+    )
     for span in spans:
         first_intervals = np.maximum(end_interval - counts, span.first_interval)
         overlap_counts = (span.end_interval - first_intervals).clip(0)
@@ -48,7 +87,14 @@ def move_late_refunds(
         # A site that has left gets no further line.
         past_wh *= weights_wh > 0
         has_payer = network.tree.sum_subtrees(past_wh) > 0
-        pools_micros = sum_residuals(network, part_micros) * is_pooled[:, None] * has_payer
+        pools_micros = sum_residuals(network, part_micros)
+        for item, refund_micros in zip(suspense.restitutions, refunds_micros.astype(object), strict=True):
+            intervals = range(max(item.first_interval, end_interval - int(counts.max())), item.end_interval)
+            count = min(intervals.stop, span.end_interval) - max(intervals.start, span.first_interval)
+            pools_micros[item.node] += np.array(
+                refund_micros * max(count, 0) // max(len(intervals), 1), np.int64
+            )
+        pools_micros *= is_pooled[:, None] * has_payer
         moved_micros += _share_gaps(network, pools_micros, past_wh)
         moved_micros -= _share_gaps(network, pools_micros, weights_wh)
     return Posting(LineKind.FEEDER_LOSS, None, moved_micros)

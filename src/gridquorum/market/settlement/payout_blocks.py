@@ -5,6 +5,7 @@ gap. A ruling moves the money in the final run of its own day, so the liable sit
 """
 
 from collections.abc import Sequence
+from itertools import product
 
 import numpy as np
 from msgspec.structs import replace
@@ -54,6 +55,9 @@ def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clea
         for ruling in terms.rulings:
             if ruling.verdict == Verdict.SITE_LIABLE and ruling.liable_site is not None:
                 block_gap([ruling.liable_site], ruling.node)
+        for liable, restitution in product(terms.liable_cases, days.history.suspense.restitutions):
+            if restitution.is_shared_by(liable):
+                blocks_micros[liable.site] += max(sum(restitution.amounts_micros), 0)
     holders = _list_former_holders(network, days)
     blocks_micros[holders] = np.maximum(blocks_micros[holders], old.deposits_micros[holders])
     inherited_micros = gaps_micros[nodes].clip(0, old.inherited_gaps_micros)

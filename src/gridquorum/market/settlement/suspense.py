@@ -16,12 +16,14 @@ from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.packed_tables import pack_table
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
 from gridquorum.market.settlement.amounts import split_amount
 from gridquorum.market.settlement.charges import GapValues
 from gridquorum.market.settlement.interval_terms import GapRuling
+from gridquorum.market.settlement.restitutions import Restitution, select_recent
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Verdict
@@ -39,6 +41,10 @@ class SuspenseAccounts(Record, frozen=True):
     weights_wh: Int64Array | None = None
     # At most one for each node, or one for each of its liable sites.
     carried_rulings: tuple[GapRuling, ...] = ()
+    # By node whose gap is in doubt: since when.
+    first_intervals: dict[int, int] = field(default_factory=dict)
+    # Oldest first.
+    restitutions: tuple[Restitution, ...] = ()
 
     def get_balances(self, node_count: int) -> Int64Array:
         return np.pad(self.balances_micros, ((0, node_count - len(self.balances_micros)), (0, 0)))
@@ -106,8 +112,9 @@ def settle_gaps(
     is_in_doubt: Mask,
     gross_wh: Int64Array,
     rulings: Sequence[GapRuling],
+    interval: int,
 ) -> GapSettlement:
-    """Add one interval, and then apply its `rulings`. `is_in_doubt` is by node, and `gross_wh` by site.
+    """Add `interval`, and then apply its `rulings`. `is_in_doubt` is by node, and `gross_wh` by site.
 
     While a node's gap is in doubt, its sites share only the expected losses.
     """
@@ -120,7 +127,9 @@ def settle_gaps(
     losses_micros = np.where(
         is_in_doubt[:, None], values.losses_micros, values.gaps_micros + old_micros - balances_micros
     )
-    postings, weights_wh = [], None
+    postings, weights_wh, restitutions = [], None, list(old.restitutions)
+    nodes = np.flatnonzero(is_in_doubt).tolist()
+    first_intervals = {node: old.first_intervals.get(node, interval) for node in nodes}
     if is_in_doubt.any():
         paths, weights_wh = (
             _list_paths(network),
@@ -135,18 +144,32 @@ def settle_gaps(
         weights_wh *= is_in_doubt[paths] & (paths >= 0)
         for ruling in rulings:
             is_below, parent = paths == ruling.node, network.parents[ruling.node]
-            postings += _charge_gap(
-                ruling, rulings, balances_micros[ruling.node], (weights_wh * is_below).sum(2)
-            )
-            if ruling.verdict == Verdict.CHECK_METER_FALSE and ruling.node != ROOT:
+            amounts_micros, energy_wh = balances_micros[ruling.node].tolist(), (weights_wh * is_below).sum(2)
+            intervals = range(first_intervals.pop(ruling.node, interval), interval + 1)
+            if ruling.verdict == Verdict.DISMISSED:
+                # The balancing pool takes what no site is charged.
+                shares_micros = sum(map(split_amount, amounts_micros, energy_wh.T))
+                postings.append(Posting(LineKind.FEEDER_LOSS, None, np.asarray(shares_micros)))
+            elif ruling.verdict == Verdict.SITE_LIABLE and any(amounts_micros):
+                restitutions.append(
+                    _create_restitution(ruling, rulings, intervals, amounts_micros, energy_wh)
+                )
+                shares_micros = restitutions[-1].compute_shares(network.site_count)
+                postings.append(Posting(LineKind.RESTITUTION, None, shares_micros))
+            elif ruling.verdict == Verdict.CHECK_METER_FALSE and ruling.node != ROOT:
                 # That energy never existed, so it cancels the opposite gap of the balance above.
                 balances_micros[parent] += balances_micros[ruling.node]
             balances_micros[ruling.node], weights_wh[is_below] = 0, 0
     # The district's gap is part of what the other lines leave over.
     losses_micros[ROOT] = 0
-    return GapSettlement(
-        replace(old, balances_micros=balances_micros, weights_wh=weights_wh), losses_micros, postings
+    accounts = replace(
+        old,
+        balances_micros=balances_micros,
+        weights_wh=weights_wh,
+        first_intervals=first_intervals,
+        restitutions=select_recent(restitutions, interval),
     )
+    return GapSettlement(accounts, losses_micros, postings)
 
 
 def _list_nodes(network: MeterNetwork, is_selected: Mask) -> set[int]:
@@ -177,21 +200,23 @@ def _list_paths(network: MeterNetwork) -> Int64Array:
     return np.stack(nodes, 2)
 
 
-def _charge_gap(
-    ruling: GapRuling, rulings: Sequence[GapRuling], balance_micros: Int64Array, weights_wh: Int64Array
-) -> list[Posting]:
-    """`balance_micros` is by market. The balancing pool takes what no site is charged.
-
-    All sites that `rulings` make liable for that gap share it by their energy.
-    """
-    if ruling.verdict == Verdict.CHECK_METER_FALSE:
-        return []
-    if is_liable := ruling.verdict == Verdict.SITE_LIABLE:
-        sites = [
-            item.liable_site for item in rulings if (item.node, item.verdict) == (ruling.node, ruling.verdict)
-        ]
-        weights_wh = weights_wh.clip(1) * np.isin(np.arange(len(weights_wh)), np.array(sites))[:, None]
-    shares_micros = sum(map(split_amount, balance_micros.tolist(), weights_wh.T))
-    return [
-        Posting(LineKind.RESTITUTION if is_liable else LineKind.FEEDER_LOSS, None, np.asarray(shares_micros))
-    ]
+def _create_restitution(
+    ruling: GapRuling,
+    rulings: Sequence[GapRuling],
+    intervals: range,
+    amounts_micros: Sequence[int],
+    weights_wh: Int64Array,
+) -> Restitution:
+    """All sites that `rulings` make liable for the gap of `ruling` share it."""
+    sites = {
+        item.liable_site for item in rulings if (item.node, item.verdict) == (ruling.node, ruling.verdict)
+    }
+    return Restitution(
+        ruling.node,
+        intervals.start,
+        intervals.stop,
+        tuple(amounts_micros),
+        pack_table(weights_wh),
+        tuple(sorted(site for site in sites if site is not None)),
+        ruling.case_count,
+    )

@@ -15,6 +15,7 @@ from gridquorum.market.settlement.clearing import Clearing, Period
 from gridquorum.market.settlement.final_run import FinalRun, History
 from gridquorum.market.settlement.interval_terms import (
     FrozenClaim,
+    GapRuling,
     IntervalTerms,
     freeze_limit,
     update_digest,
@@ -41,6 +42,7 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
         FinalRun,
         validation=_migrate_validation(days.run.validation),
         suspense=_migrate_suspense(days.run.suspense),
+        rulings=_migrate_rulings(days.run.rulings),
     )
     terms = {interval: _migrate_terms(members, interval, item) for interval, item in days.terms.items()}
     return copy_record(
@@ -70,7 +72,15 @@ def _migrate_terms(members: Members, interval: int, old: layout_4.IntervalTerms)
     resold_w = replace(resold_w, columns=(*resold_w.columns, PackedColumn(0)))
     limit = freeze_limit(members, interval)
     return update_digest(
-        copy_record(old, IntervalTerms, claims=claims, resold_deviations_w=resold_w, limit=limit)
+        copy_record(
+            old,
+            IntervalTerms,
+            claims=claims,
+            rulings=_migrate_rulings(old.rulings),
+            liable_cases=(),
+            resold_deviations_w=resold_w,
+            limit=limit,
+        )
     )
 
 
@@ -92,8 +102,12 @@ def _migrate_clearing(old: layout_4.Clearing) -> Clearing:
     )
 
 
+def _migrate_rulings(old: tuple[layout_4.GapRuling, ...]) -> tuple[GapRuling, ...]:
+    return tuple(copy_record(item, GapRuling, case_count=0) for item in old)
+
+
 def _migrate_suspense(old: layout_4.SuspenseAccounts) -> SuspenseAccounts:
-    return copy_record(old, SuspenseAccounts, carried_rulings=())
+    return copy_record(old, SuspenseAccounts, carried_rulings=(), first_intervals={}, restitutions=())
 
 
 def _migrate_validation(old: layout_4.DayValidation) -> DayValidation:
