@@ -6,6 +6,10 @@
 
 **Cause:** `clear_period` takes a default's shares from the deposits at once. `collect_invoices` books refunds, and what could not be collected or credited, to the oldest period that is not invoiced, whatever period their bill has.
 
-**Status:** Not fixed, and not tried. An invoice would have to state its period's rows apart from what is already settled or carried over, which changes the account in each bill.
+**Fix:** An invoice states that difference as `carried_micros`, so its amount less that is exactly the sum of its period's final rows. `account` and the dashboard show it.
+No booking makes it 0. Collecting the shares with the next invoice would make the creditors wait for a period, and their claims would be carried over instead.
+The amount stays what the site owes, since programs pay it.
 
-**Test:** `tests/market/test_clearing.py`, `test_invoice_has_the_shares_of_a_default_in_its_period`, which is expected to fail.
+**Cost:** One number in each invoice of a bill, and one array in each period. A default from before the upgrade may be missing from that number.
+
+**Test:** `tests/market/test_clearing.py`: `test_invoice_has_the_shares_of_a_default_in_its_period`, and the random histories, which compare every invoice with its rows.

@@ -17,7 +17,6 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
 from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.records import replace_nested
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
@@ -63,6 +62,16 @@ class ClearedDistrict(MeteredDistrict):
         assert clearing.deposits_micros.min() >= 0 and clearing.reserve_micros >= 0
         assert clearing.deposits_micros.sum() + clearing.reserve_micros == self.bank_micros
         assert (compute_payable(clearing) <= clearing.deposits_micros).all()
+
+    def check_invoices(self):
+        """Each has the sum of its period's final bills."""
+        for site in range(len(self.loads_kw) + 1):
+            final_bills = self.published_days.list_bills(site)
+            for invoice in {invoice for bills in self.bills for invoice in bills[site].account.invoices}:
+                period = range(invoice.first_interval, invoice.end_interval)
+                lines = (line for bill in final_bills if bill.first_interval in period for line in bill.lines)
+                billed_micros = sum(line.amount_micros for line in lines)
+                assert invoice.amount_micros - invoice.carried_micros == billed_micros
 
 
 @pytest.fixture
@@ -138,14 +147,22 @@ def test_unpaid_energy_falls_on_the_collateral_and_then_on_everyone_until_it_is_
     district.check_bank_account()
 
 
-@mark_known_bug("a default's shares are taken from the deposits at once, and are on no invoice")
 def test_invoice_has_the_shares_of_a_default_in_its_period(district):
     district.pay({0: INVOICES_MICROS[0]}, is_complete=True)
     district.run(1)
     share_micros = district.sum_lines(0, LineKind.DEFAULT)
     district.run_days(1)
     (invoice,) = district.bills[-1][0].account.invoices
-    assert invoice.amount_micros == INVOICES_MICROS[0] + share_micros
+    assert invoice.amount_micros - invoice.carried_micros == INVOICES_MICROS[0] + share_micros
+    assert invoice.carried_micros == -share_micros < 0
+    # The refund is booked before a day is final, and its bill is of the next day.
+    for count in (HORIZON // 2, HORIZON // 2 - REPORTED_INTERVAL_COUNT - 1):
+        district.publish()
+        district.run(count)
+    district.pay({1: district.bills[-1][1].due_micros})
+    district.run_days(2)
+    assert district.published_days.sum_lines(0, LineKind.DEFAULT) < share_micros / 100
+    district.check_invoices()
 
 
 @pytest.mark.parametrize("late_day_count", [0, 1])
@@ -294,6 +311,7 @@ def test_payments_sum_to_zero_and_nobody_is_paid_what_was_not_collected(steps):
         assert district.pay(dict(enumerate(-compute_payable(district.state.settlement.clearing)))) == []
         district.check_bank_account()
     check_money_is_conserved(district)
+    district.check_invoices()
     for site, bill in enumerate(district.bills[-1]):
         paid_micros = sum(bills[site].account.payment_micros for bills in district.bills)
         owed_micros = bill.account.uninvoiced_micros + sum(

@@ -153,6 +153,9 @@ def _list_balances(bill: "Bill", account: "Account", unit: "AccountUnit") -> Ite
             format_time(item * INTERVAL_MS) for item in (invoice.first_interval, invoice.end_interval)
         )
         yield f"invoice for {start} to {end}, due {format_time(invoice.due_ms)}", invoice.amount_micros
+        if invoice.carried_micros:
+            yield "of that, the period's final rows", invoice.amount_micros - invoice.carried_micros
+            yield "of that, carried over or already settled in a default", invoice.carried_micros
     yield "billed since the last invoice", account.uninvoiced_micros
     if account.provisional_micros:
         yield "of that, provisional until the days' final runs", account.provisional_micros

@@ -328,12 +328,13 @@ class BillLine(Struct):
 
 
 class Invoice(Struct):
-    """The net amount of the bills from `start` to `end`."""
+    """`amount` is the sum of the final bills from `start` to `end`, plus what a default has `carried`."""
 
     start: datetime
     end: datetime
     due: datetime
     amount: str
+    carried: str
 
 
 class Account(Struct):

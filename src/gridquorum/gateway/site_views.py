@@ -184,6 +184,7 @@ def _describe_account(bill: Bill, unit: AccountUnit) -> models.Account | None:
             convert_interval(invoice.end_interval),
             convert_time(invoice.due_ms),
             unit.format_micros(invoice.amount_micros),
+            unit.format_micros(invoice.carried_micros),
         )
         for invoice in account.invoices
     ]

@@ -70,12 +70,15 @@ class Line(Record, frozen=True):
 
 
 class Invoice(Record, frozen=True):
-    """The net amount of a site's bills for the intervals from `first_interval` to before `end_interval`."""
+    """What a site owes for the intervals from `first_interval` to before `end_interval`."""
 
     first_interval: Counter
     end_interval: Counter
     due_ms: Counter
+    # The sum of its final bills for those intervals, plus `carried_micros`.
     amount_micros: int
+    # What a default has moved here from other invoices, less what it has settled with the deposit already.
+    carried_micros: int = 0
 
 
 class Account(Record, frozen=True):

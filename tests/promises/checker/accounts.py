@@ -52,4 +52,4 @@ def _sum_invoiced(bill):
 
 
 def _compute_debt(bill):
-    return bill.account.uninvoiced + sum(invoice[-1] for invoice in bill.account.invoices) - bill.deposit
+    return bill.account.uninvoiced + sum(invoice[3] for invoice in bill.account.invoices) - bill.deposit

@@ -34,9 +34,9 @@ const POOL_KINDS = ["feeder_loss", "balancing", "rent"];
 const formatKwh = (energyKwh) => formatNumber(energyKwh, 1);
 
 function createAccountTable({ account, deposit }, currency) {
-  const invoices = account.invoices.map(({ start, end, due, amount }) => [
-    `Invoice for ${formatDayTime(start)} to ${formatDayTime(end)}, due ${formatDayTime(due)}`,
-    amount,
+  const invoices = account.invoices.flatMap(({ start, end, due, amount, carried }) => [
+    [`Invoice for ${formatDayTime(start)} to ${formatDayTime(end)}, due ${formatDayTime(due)}`, amount],
+    Number(carried) !== 0 && ["Of that, carried over or already settled in a default", carried],
   ]);
   const rows = [
     [ACCOUNT_TERMS.uninvoiced.name, account.uninvoiced, "halfExpand"],

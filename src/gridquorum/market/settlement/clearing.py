@@ -72,6 +72,8 @@ class Period(Record, frozen=True):
     # Draw plus supply; 0 for the grid connection.
     energy_qwh: Annotated[Int64Array, BY_SITE]
     exposure: Exposure
+    # The part of `amounts_micros` that is not in the period's final bills; see `Invoice`.
+    carried_micros: Annotated[Int64Array, BY_SITE]
     # 0 while the period is open.
     end_interval: int = 0
     due_ms: int = 0
@@ -289,6 +291,8 @@ def book_final_day(
         amounts_micros=amounts_micros,
         energy_qwh=energy_qwh,
         exposure=extend_exposure(exposure, site_count),
+        # The day's DEFAULT lines have been booked at once.
+        carried_micros=amounts_micros - totals_micros,
         rent_micros=0,
     )
     clearing = replace(
@@ -351,8 +355,10 @@ def reset_movements(clearing: Clearing) -> Clearing:
 def list_accounts(clearing: Clearing) -> list[Account]:
     invoices = [
         [
-            Invoice(period.first_interval, period.end_interval, period.due_ms, amount_micros)
-            for amount_micros in period.amounts_micros.tolist()
+            Invoice(period.first_interval, period.end_interval, period.due_ms, *amounts_micros)
+            for amounts_micros in zip(
+                period.amounts_micros.tolist(), period.carried_micros.tolist(), strict=True
+            )
         ]
         for period in clearing.closed_periods
     ]
@@ -375,7 +381,7 @@ def list_accounts(clearing: Clearing) -> list[Account]:
 
 
 def _create_period(first_interval: int, zeros: Int64Array) -> Period:
-    return Period(first_interval, zeros, zeros, Exposure(zeros, {}))
+    return Period(first_interval, zeros, zeros, Exposure(zeros, {}), zeros)
 
 
 def _merge_periods(first: Period, second: Period) -> Period:
@@ -385,14 +391,17 @@ def _merge_periods(first: Period, second: Period) -> Period:
         amounts_micros=first.amounts_micros + second.amounts_micros,
         energy_qwh=first.energy_qwh + second.energy_qwh,
         exposure=merge_exposures(first.exposure, second.exposure),
+        carried_micros=first.carried_micros + second.carried_micros,
     )
 
 
 def _add_amounts(clearing: Clearing, amounts_micros: Int64Array) -> Clearing:
-    period = clearing.open_period
-    return replace(
-        clearing, open_period=replace(period, amounts_micros=period.amounts_micros + amounts_micros)
+    period = replace(
+        clearing.open_period,
+        amounts_micros=clearing.open_period.amounts_micros + amounts_micros,
+        carried_micros=clearing.open_period.carried_micros + amounts_micros,
     )
+    return replace(clearing, open_period=period)
 
 
 def _sum_uninvoiced(clearing: Clearing) -> Int64Array:

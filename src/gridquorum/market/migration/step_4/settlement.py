@@ -91,7 +91,7 @@ def _migrate_clearing(old: layout_4.Clearing) -> Clearing:
         copy_record(item, Allocation, shares_micros=zeros, energy_qwh=zeros) for item in old.allocations
     )
     # The open days' earlier rent stays in the calls until their final runs.
-    copy_period = partial(copy_record, rent_micros=0)
+    copy_period = partial(copy_record, rent_micros=0, carried_micros=zeros)
     return copy_record(
         old,
         Clearing,
