@@ -8,7 +8,7 @@
 
 **Fix:** Any later record of its signer replaces a migrated one. At first the prices seemed lost, but the history of usual prices has the last seven of each time of day, and the migration now dates those.
 
-**Still open:** That history has no scarce or unplanned interval, and no day before the last seven. A join that reaches those pays other days' usual prices for them, and needs an adjustment.
+**Still open:** That history has no scarce or unplanned interval, and no day before the last seven. A join that reaches those pays other days' usual prices for them, and needs an adjustment. No migration can recover them, since the state of rules 4 lacks them. Expected failure: `test_join_in_a_scarce_interval_from_before_the_upgrade_has_its_price`.
 
 **Test:** `tests/market/test_utility_invoices.py`, and `tests/final_run/test_upgraded_prices.py`.
 

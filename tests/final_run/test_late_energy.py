@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.settlement import open_days
+from gridquorum.market.settlement import final_run, open_days
 from gridquorum.market.settlement.interval_terms import GapRuling
+from gridquorum.market.settlement.utility_accounts import EnergySpan
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
@@ -117,6 +118,31 @@ def test_backdated_join_leaves_a_thief_the_cost_of_its_theft(start, energy_wh):
     ledger = settle_late_join(district, start, [GapRuling(2, Verdict.SITE_LIABLE, 1)], 85)
     stolen_micros = 200 * (district.true_wh - district.metered_wh)[1, 0].sum()
     assert ledger.sum_lines(LineKind.RESTITUTION)[1] == pytest.approx(stolen_micros, rel=0.01)
+
+
+@pytest.mark.parametrize(("start", "energy_wh"), [(0, 2_000), (92, 2_000), (92, 30_000)])
+@pytest.mark.parametrize("theft_start", [90, HORIZON])
+def test_backdated_join_refunds_the_neighbours_while_its_feeder_has_a_case(theft_start, start, energy_wh):
+    """The theft is in doubt when the join's late energy is billed."""
+    district = create_joiner_district(start, energy_wh)
+    district.gains[1, 0, theft_start:102] = 0.5
+    ledger = settle_late_join(district, start, [GapRuling(2, Verdict.SITE_LIABLE, 1)], HORIZON + 8)
+    stolen_micros = 200 * (district.true_wh - district.metered_wh)[1, 0].sum()
+    # Until the ruling, the balance's steady error still has up to 2 kWh of the joiner in each interval.
+    error_micros = 9 * 200 * 2_000
+    assert ledger.sum_lines(LineKind.RESTITUTION)[1] == pytest.approx(stolen_micros, abs=error_micros)
+    assert np.abs(ledger.sum_lines(LineKind.FEEDER_LOSS)).max() < error_micros
+
+
+@mark_known_bug("journal/bugs/bug-late-energy-refunds-other-site.md")
+def test_backdated_join_refunds_by_the_weights_of_a_day_from_before_the_upgrade(monkeypatch):
+    """Site 1 doubles its draw on the second day. Rules 4 kept no weights by market."""
+    monkeypatch.setattr(final_run, "EnergySpan", lambda *fields: EnergySpan(*fields[:3]))
+    district = create_joiner_district(0, 1_000)
+    district.rows_wh[1, 0, HORIZON:] = district.true_wh[1, 0, HORIZON:] = 200_000
+    district.rows_wh[-1] = -district.rows_wh[:-1].sum(0)
+    district.update_flows()
+    assert np.abs(settle_late_join(district, 0).sum_lines(LineKind.FEEDER_LOSS)).max() < 100_000
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -21,6 +21,7 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import UtilityInvoice
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W, QWH_PER_KWH
 from tests.final_run.districts import FIRST_INTERVAL, District, start_ledger
+from tests.known_bugs import mark_known_bug
 
 GRID, TRUE_PRICE = 6, 50_000
 IS_MEMBER = np.arange(GRID + 1) != GRID
@@ -63,21 +64,35 @@ def test_false_tariff_gains_the_holder_nothing_after_the_invoice(declared_price)
     )
 
 
+def settle_silent_holder(gain, is_silent, tariff):
+    """The grid's meter is silent across the first day's end, and differs from the other meters' sum."""
+    district, outage = District(0, day_count=2), range(30, 15 * (HORIZON + 20) * is_silent)
+    district.gains[GRID, 0], district.prices[:] = gain, 900_000
+    ledger, terms = start_ledger(district), GridTerms(tariff, 0, MAX_POWER_W, 0)
+    ledger.add_readings(district.sign_all_readings(15, [(GRID, outage)]))
+    for index in range(district.interval_count):
+        position = district.create_position(index)
+        rent = trade_rent(None, terms, 1, 900_000, 0, int(position.power_w[GRID, 0]))
+        ledger.record_interval(replace(position, rents={GRID: rent}))
+    ledger.finish_runs()
+    assert any(bill.energies[0].late_wh for bill in ledger.bills) == is_silent
+    return district, ledger
+
+
+@pytest.mark.parametrize(
+    "tariff",
+    [900_000, pytest.param(200_000, marks=mark_known_bug("journal/bugs/bug-late-import-escapes-invoice.md"))],
+)
+def test_holders_late_energy_earns_only_its_tariff_without_an_invoice(tariff):
+    timely, late = (settle_silent_holder(1.03, is_silent, tariff)[1] for is_silent in (False, True))
+    assert late.sum_lines()[GRID] == pytest.approx(timely.sum_lines()[GRID], abs=10_000)
+
+
 @pytest.mark.parametrize("gain", [1.03, 0.97])
 def test_holders_late_energy_counts_at_the_invoiced_price(gain):
-    """The grid's meter is silent across the first day's end, and differs from the other meters' sum."""
     amounts_micros = []
-    for outage in (range(0), range(30, 15 * (HORIZON + 20))):
-        district = District(0, day_count=2)
-        district.gains[GRID, 0], district.prices[:] = gain, 900_000
-        ledger, terms = start_ledger(district), GridTerms(2_000_000, 0, MAX_POWER_W, 0)
-        ledger.add_readings(district.sign_all_readings(15, [(GRID, outage)]))
-        for index in range(district.interval_count):
-            position = district.create_position(index)
-            rent = trade_rent(None, terms, 1, 900_000, 0, int(position.power_w[GRID, 0]))
-            ledger.record_interval(replace(position, rents={GRID: rent}))
-        ledger.finish_runs()
-        assert any(bill.energies[0].late_wh for bill in ledger.bills) == bool(outage)
+    for is_silent in (False, True):
+        district, ledger = settle_silent_holder(gain, is_silent, 2_000_000)
         energy_wh = -int(district.metered_wh[GRID, 0, : 2 * HORIZON].sum())
         invoice = UtilityInvoice(
             0, GRID, FIRST_INTERVAL, END_INTERVAL + HORIZON, energy_wh, energy_wh * TRUE_PRICE // 1000, 0

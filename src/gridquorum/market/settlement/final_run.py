@@ -45,7 +45,7 @@ from gridquorum.market.settlement.exposure import (
 )
 from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
-from gridquorum.market.settlement.late_refunds import move_late_refunds, refund_restitutions
+from gridquorum.market.settlement.late_refunds import assign_late_refunds, move_late_refunds
 from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, share_pools, sum_postings
 from gridquorum.market.settlement.restitutions import add_liable_sites, post_revisions
 from gridquorum.market.settlement.shown_ranges import ShownRanges, measure_shown_ranges
@@ -211,14 +211,14 @@ def _charge_intervals(
         if index == 0:
             # Late energy was part of its balance's gap in the days of its estimate, so it returns there.
             late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
-            gaps_micros = values.gaps_micros + sum_residuals(network, late_micros)
-            revised, refunds_micros = refund_restitutions(day, run.opening_anchors, suspense)
-            np.add.at(gaps_micros, [item.node for item in revised], refunds_micros)
-            postings += post_revisions(suspense.restitutions, revised, network.site_count)
-            values, suspense = (
-                values._replace(gaps_micros=gaps_micros),
-                replace(suspense, restitutions=revised),
+            refunds = assign_late_refunds(day, run.opening_anchors, suspense)
+            late_gaps_micros = sum_residuals(network, late_micros) + refunds.restituted_micros
+            values = values._replace(
+                gaps_micros=values.gaps_micros + late_gaps_micros,
+                losses_micros=values.losses_micros - refunds.pooled_micros,
             )
+            postings += post_revisions(suspense.restitutions, refunds.restitutions, network.site_count)
+            suspense = replace(suspense, restitutions=refunds.restitutions)
             postings += (Posting(LineKind.CORRECTION, *item) for item in enumerate(late_micros[sites].T))
             utility = record_late_flows(
                 network, utility, interval, day.late.energy_wh[:, ELECTRICITY], late_micros[:, ELECTRICITY]

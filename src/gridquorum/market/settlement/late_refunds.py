@@ -2,13 +2,15 @@
 
 Late energy was part of its balance's gap in earlier days, which the sites shared by those days' weights. It
 returns through today's pools, so one further line exchanges today's shares of it for the earlier ones.
-Where a ruling has charged that gap, it refunds the restitution instead.
+The part from a time of doubt refunds the suspense account instead, or the restitution that has emptied it.
 """
 
 from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
@@ -30,34 +32,73 @@ from gridquorum.protocol.final_bills import Pool
 from gridquorum.protocol.units import HEAT, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 
-def refund_restitutions(
-    day: DayValidation, anchors: Anchors, suspense: SuspenseAccounts
-) -> tuple[tuple[Restitution, ...], Int64Array]:
-    """Return the revised restitutions, and the refunds by restitution and market.
+class _Share(NamedTuple):
+    """A part of a balance's late energy that a restitution or its suspense account has paid for."""
 
-    `anchors` and `suspense` are those of the day's start. A carried ruling settles its late energy itself.
-    """
-    network, counts = day.network, _count_late_intervals(day, anchors)
-    first_intervals = day.window.first_interval - counts
-    carried_nodes = {ruling.node for ruling in suspense.carried_rulings}
-    refunds_micros = np.zeros((len(suspense.restitutions), MARKET_COUNT), np.int64)
-    for item, refund_micros in zip(suspense.restitutions, refunds_micros, strict=True):
-        overlap_counts = (item.end_interval - np.maximum(first_intervals, item.first_interval)).clip(0)
-        if item.node in carried_nodes or not overlap_counts.any():
-            continue
-        late_wh = np.asarray(day.late.energy_wh.astype(object) * overlap_counts // counts.clip(1), np.int64)
-        # A restitution excludes the balance's steady error. Energy that began before the doubt may be part of
-        # that, unless it exceeds the whole range of such errors.
-        throughput_wh = read_rows(item.weights_wh, np.arange(network.site_count)).sum(0)
-        max_steady_wh = throughput_wh * 2 * get_band_ppm(network.parameters) // PPM
-        late_wh *= (first_intervals >= item.first_interval) | (np.abs(late_wh) > max_steady_wh)
-        gaps_micros = sum_residuals(network, compute_values(QWH_PER_WH * late_wh, day.late.prices))
-        refund_micros[:] = np.minimum(-gaps_micros[item.node], item.amounts_micros).clip(0)
-    revised = tuple(
-        replace(item, amounts_micros=tuple((item.amounts_micros - refund_micros).tolist()))
-        for item, refund_micros in zip(suspense.restitutions, refunds_micros, strict=True)
+    node: int
+    intervals: range
+    # By market.
+    amounts_micros: Int64Array
+
+
+class LateRefunds(NamedTuple):
+    # Each less its refund.
+    restitutions: tuple[Restitution, ...]
+    # By node and market: those refunds, and what returns through the pool although the gap is in doubt.
+    restituted_micros: Int64Array
+    pooled_micros: Int64Array
+    shares: list[_Share]
+
+
+def assign_late_refunds(day: DayValidation, anchors: Anchors, suspense: SuspenseAccounts) -> LateRefunds:
+    """`anchors` and `suspense` are those of the day's start. Carried rulings settle their own late energy."""
+    network, end_interval, late_wh = day.network, day.window.first_interval, day.late.energy_wh
+    counts, carried_nodes = (
+        _count_late_intervals(day, anchors),
+        {item.node for item in suspense.carried_rulings},
     )
-    return revised, refunds_micros
+    restituted_micros, pooled_micros = np.zeros((2, network.node_count, MARKET_COUNT), np.int64)
+    if not late_wh.any():
+        return LateRefunds(suspense.restitutions, restituted_micros, pooled_micros, [])
+
+    def value_energy(node: int, energy_wh: Int64Array) -> Int64Array:
+        return np.asarray(
+            -sum_residuals(network, compute_values(QWH_PER_WH * energy_wh, day.late.prices))[node]
+        )
+
+    def select_doubted_wh(intervals: range, throughput_wh: Int64Array) -> Int64Array:
+        """A gap in doubt excludes its balance's steady error. Energy that began before `intervals` may be
+        part of that, unless it exceeds the whole range of such errors."""
+        overlap_counts = (intervals.stop - np.maximum(end_interval - counts, intervals.start)).clip(0)
+        energy_wh = np.asarray(late_wh.astype(object) * overlap_counts // counts.clip(1), np.int64)
+        is_large = np.abs(energy_wh) > throughput_wh * 2 * get_band_ppm(network.parameters) // PPM
+        return np.asarray(energy_wh * (is_large | (end_interval - counts >= intervals.start)))
+
+    restitutions, shares = list(suspense.restitutions), []
+    for index, item in enumerate(restitutions):
+        if item.node in carried_nodes or item.end_interval <= end_interval - counts.max():
+            continue
+        intervals = range(item.first_interval, item.end_interval)
+        doubted_wh = select_doubted_wh(
+            intervals, read_rows(item.weights_wh, np.arange(network.site_count)).sum(0)
+        )
+        refund_micros = np.minimum(value_energy(item.node, doubted_wh), item.amounts_micros).clip(0)
+        restitutions[index] = replace(
+            item, amounts_micros=tuple((item.amounts_micros - refund_micros).tolist())
+        )
+        restituted_micros[item.node] += refund_micros
+        shares.append(_Share(item.node, intervals, refund_micros))
+    # Where a balance has changed an estimate, nobody has paid for the gap that the late energy shows.
+    is_adjusted = np.zeros(late_wh.shape, np.bool_)
+    np.logical_or.at(is_adjusted, *_list_earlier_values(day, anchors.adjusted_wh != 0))
+    for node in sorted({*np.flatnonzero(day.is_in_doubt[:, 0]).tolist()} - carried_nodes):
+        intervals = range(suspense.first_intervals.get(node, end_interval), end_interval)
+        doubted_wh = select_doubted_wh(intervals, suspense.sum_weights_wh(network, node))
+        earlier_micros = value_energy(node, (late_wh - doubted_wh) * ~is_adjusted) - restituted_micros[node]
+        total_micros = value_energy(node, late_wh) - restituted_micros[node]
+        pooled_micros[node] = np.minimum(earlier_micros, total_micros).clip(0)
+        shares.append(_Share(node, intervals, total_micros - pooled_micros[node]))
+    return LateRefunds(tuple(restitutions), restituted_micros, pooled_micros, shares)
 
 
 def move_late_refunds(
@@ -71,10 +112,8 @@ def move_late_refunds(
     network, end_interval = day.network, day.window.first_interval
     late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices).astype(object)
     counts, moved_micros = _count_late_intervals(day, anchors), np.zeros(network.site_count, np.int64)
-    is_pooled, (_, refunds_micros) = (
-        _find_pooled_nodes(day, suspense),
-        refund_restitutions(day, anchors, suspense),
-    )
+    refunds = assign_late_refunds(day, anchors, suspense)
+    is_pooled = _find_pooled_nodes(day, suspense)[:, None] | (refunds.pooled_micros > 0)
     for span in spans:
         first_intervals = np.maximum(end_interval - counts, span.first_interval)
         overlap_counts = (span.end_interval - first_intervals).clip(0)
@@ -86,25 +125,29 @@ def move_late_refunds(
         past_wh[: len(span.weights_wh), HEAT] = span.heat_weights_wh
         # A site that has left gets no further line.
         past_wh *= weights_wh > 0
-        has_payer = network.tree.sum_subtrees(past_wh) > 0
         pools_micros = sum_residuals(network, part_micros)
-        for item, refund_micros in zip(suspense.restitutions, refunds_micros.astype(object), strict=True):
-            intervals = range(max(item.first_interval, end_interval - int(counts.max())), item.end_interval)
-            count = min(intervals.stop, span.end_interval) - max(intervals.start, span.first_interval)
-            pools_micros[item.node] += np.array(
-                refund_micros * max(count, 0) // max(len(intervals), 1), np.int64
-            )
-        pools_micros *= is_pooled[:, None] * has_payer
+        for node, intervals, amounts_micros in refunds.shares:
+            start = max(intervals.start, end_interval - int(counts.max()))
+            count = max(min(intervals.stop, span.end_interval) - max(start, span.first_interval), 0)
+            pools_micros[node] += [
+                item * count // max(intervals.stop - start, 1) for item in amounts_micros.tolist()
+            ]
+        pools_micros *= is_pooled * (network.tree.sum_subtrees(past_wh) > 0)
         moved_micros += _share_gaps(network, pools_micros, past_wh)
         moved_micros -= _share_gaps(network, pools_micros, weights_wh)
     return Posting(LineKind.FEEDER_LOSS, None, moved_micros)
 
 
+def _list_earlier_values(day: DayValidation, values: NDArray[Any]) -> tuple[Int64Array, NDArray[Any]]:
+    """Return the meters of the installations that began before `day`, and their rows of `values`."""
+    rows = np.flatnonzero(day.installations.starts_ms < day.window.start_ms)
+    return day.installations.get_meters(day.network.site_count)[rows], values[rows]
+
+
 def _count_late_intervals(day: DayValidation, anchors: Anchors) -> Int64Array:
     """Return by meter and market the number of final intervals that its late energy belongs to."""
-    owners, counts = day.installations.get_meters(day.network.site_count), 0 * day.late.energy_wh
-    rows = np.flatnonzero(day.installations.starts_ms < day.window.start_ms)
-    np.maximum.at(counts, owners[rows], (anchors.price_counts * anchors.is_estimated)[rows])
+    counts = 0 * day.late.energy_wh
+    np.maximum.at(counts, *_list_earlier_values(day, anchors.price_counts * anchors.is_estimated))
     return np.asarray(counts * (day.late.energy_wh != 0))
 
 
