@@ -8,6 +8,9 @@
 
 **Fix.** The late electricity and its line are one more flow, in the direction that the holder's last day mostly had. It counts in the last interval of the days of its estimate or, if that is invoiced, in the next.
 
-**Limit.** Without a recorded invoice, that line still returns no rent: 907 on two days at 0.90 and a tariff of 0.20, in the expected failure `test_holders_late_energy_earns_only_its_tariff_without_an_invoice`. A fix has to keep each final interval's rent per kWh. A gap across two invoices' periods counts in the later one.
+**Second fix.** Without a recorded invoice, that line still returned no rent: the holder kept 907 of two days at 0.90 and a tariff of 0.20. Each final interval now keeps the rent per kWh of the utility's last kWh,
+and the late energy pays the mean of its intervals as `rent`. That costs one column in the flows that await an invoice.
 
-**Test.** `test_holders_late_energy_counts_at_the_invoiced_price` in `tests/final_run/test_utility_accounts.py`.
+**Limit.** A gap across two invoices' periods counts in the later one. Intervals that were final before the upgrade count with a rent of 0.
+
+**Test.** `test_holders_late_energy_counts_at_the_invoiced_price` and `test_holders_late_energy_earns_only_its_tariff_without_an_invoice` in `tests/final_run/test_utility_accounts.py`.

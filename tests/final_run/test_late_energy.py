@@ -76,12 +76,14 @@ def test_backdated_exchange_refunds_the_restitution_for_its_energy(ruling_index,
     assert ledger.days.history.balancing_micros == pytest.approx(0, abs=1_000_000)
 
 
-def settle_late_join(district, start, rulings=(), ruling_index=1):
+def settle_late_join(district, start, rulings=(), ruling_index=1, leaver=None):
     """Site 5 draws from interval `start` on, and joins once the first day is final."""
     site, readings = 5, district.sign_all_readings()
     others = [meter for meter in range(district.meter_count) if meter != site]
     ledger = Ledger(district.network, [district.describe_meter(meter) for meter in others])
     ledger.add_readings({index: readings[meter] for index, meter in enumerate(others)})
+    if leaver is not None:
+        ledger.days = open_days.remove_meter(ledger.days, leaver, START_MS + HORIZON * INTERVAL_MS, None)
     record_intervals(ledger, district, ruling_index)
     record_intervals(ledger, district, ruling_index + 1, rulings=rulings)
     record_intervals(ledger, district, HORIZON + 10)
@@ -134,7 +136,6 @@ def test_backdated_join_refunds_the_neighbours_while_its_feeder_has_a_case(theft
     assert np.abs(ledger.sum_lines(LineKind.FEEDER_LOSS)).max() < error_micros
 
 
-@mark_known_bug("journal/bugs/bug-late-energy-refunds-other-site.md")
 def test_backdated_join_refunds_by_the_weights_of_a_day_from_before_the_upgrade(monkeypatch):
     """Site 1 doubles its draw on the second day. Rules 4 kept no weights by market."""
     monkeypatch.setattr(final_run, "EnergySpan", lambda *fields: EnergySpan(*fields[:3]))
@@ -143,6 +144,14 @@ def test_backdated_join_refunds_by_the_weights_of_a_day_from_before_the_upgrade(
     district.rows_wh[-1] = -district.rows_wh[:-1].sum(0)
     district.update_flows()
     assert np.abs(settle_late_join(district, 0).sum_lines(LineKind.FEEDER_LOSS)).max() < 100_000
+
+
+def test_backdated_join_refunds_a_site_that_has_left():
+    district = create_joiner_district(0, 1_000)
+    district.rows_wh[1, :, HORIZON:] = district.true_wh[1, :, HORIZON:] = 0
+    district.rows_wh[-1] = -district.rows_wh[:-1].sum(0)
+    district.update_flows()
+    assert np.abs(settle_late_join(district, 0, leaver=1).sum_lines(LineKind.FEEDER_LOSS)).max() < 100_000
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -240,3 +249,18 @@ def test_silent_neighbour_gets_none_of_the_excess_in_a_gap_across_the_end_of_a_d
     readings = district.sign_all_readings(outages=[(site, range(15 * 72 + 1, 15 * 110)) for site in (0, 2)])
     expected_micros = settle_district(district).sum_lines()
     assert settle_days(district, readings).sum_lines() == pytest.approx(expected_micros, abs=100_000)
+
+
+def test_silent_neighbour_that_moves_its_own_draw_has_the_same_readings():
+    """So no rule can give each of two silent meters its own energy in both districts."""
+    districts = [District(0, day_count=2, load_range_wh=LOADS_WH, error_fraction=0) for _ in range(2)]
+    for district, moved_wh in zip(districts, (0, 50_000), strict=True):
+        district.true_wh[[0, 2], 0] = 100_000
+        district.true_wh[0, 0, 96:102] += 100_000 - moved_wh
+        district.true_wh[0, 0, 80:86] += moved_wh
+        district.true_wh[2, 0, 96:102] += moved_wh
+        district.true_wh[2, 0, 80:86] -= moved_wh
+        district.update_flows()
+    outages = [(site, range(15 * 72 + 1, 15 * 110)) for site in (0, 2)]
+    first, second = (district.sign_all_readings(outages=outages) for district in districts)
+    assert all(np.array_equal(first[meter], second[meter]) for meter in range(districts[0].meter_count))

@@ -47,3 +47,13 @@ def test_site_that_sends_every_reading_is_not_unmetered(age_ms):
     district.ages_ms[1] = age_ms
     qualities = settle_district(district).stack_energies("qualities")[1, 0]
     assert not find_unmetered_sites(qualities, np.full_like(qualities, ROOT)).any()
+
+
+def test_hourly_register_has_the_same_readings_if_its_site_moves_its_draw_into_a_priced_interval():
+    """So a rule that excuses the site that keeps its rows also excuses the one that does not."""
+    readings = []
+    for energies_wh in ([0, 50_000, 50_000, 50_000], [50_000, 50_000, 50_000, 0]):
+        district = District(0)
+        district.ages_ms[1], district.true_wh[1, 0, 40:44] = 3_600_000, energies_wh
+        readings.append(district.sign_readings(1, period_minutes=1))
+    assert np.array_equal(*readings)

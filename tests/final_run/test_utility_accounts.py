@@ -21,7 +21,6 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import UtilityInvoice
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W, QWH_PER_KWH
 from tests.final_run.districts import FIRST_INTERVAL, District, start_ledger
-from tests.known_bugs import mark_known_bug
 
 GRID, TRUE_PRICE = 6, 50_000
 IS_MEMBER = np.arange(GRID + 1) != GRID
@@ -79,20 +78,17 @@ def settle_silent_holder(gain, is_silent, tariff):
     return district, ledger
 
 
-@pytest.mark.parametrize(
-    "tariff",
-    [900_000, pytest.param(200_000, marks=mark_known_bug("journal/bugs/bug-late-import-escapes-invoice.md"))],
-)
-def test_holders_late_energy_earns_only_its_tariff_without_an_invoice(tariff):
-    timely, late = (settle_silent_holder(1.03, is_silent, tariff)[1] for is_silent in (False, True))
+@pytest.mark.parametrize(("gain", "tariff"), [(1.03, 900_000), (1.03, 200_000), (0.97, 200_000)])
+def test_holders_late_energy_earns_only_its_tariff_without_an_invoice(gain, tariff):
+    timely, late = (settle_silent_holder(gain, is_silent, tariff)[1] for is_silent in (False, True))
     assert late.sum_lines()[GRID] == pytest.approx(timely.sum_lines()[GRID], abs=10_000)
 
 
-@pytest.mark.parametrize("gain", [1.03, 0.97])
-def test_holders_late_energy_counts_at_the_invoiced_price(gain):
+@pytest.mark.parametrize(("gain", "tariff"), [(1.03, 2_000_000), (0.97, 2_000_000), (1.03, 800_000)])
+def test_holders_late_energy_counts_at_the_invoiced_price(gain, tariff):
     amounts_micros = []
     for is_silent in (False, True):
-        district, ledger = settle_silent_holder(gain, is_silent, 2_000_000)
+        district, ledger = settle_silent_holder(gain, is_silent, tariff)
         energy_wh = -int(district.metered_wh[GRID, 0, : 2 * HORIZON].sum())
         invoice = UtilityInvoice(
             0, GRID, FIRST_INTERVAL, END_INTERVAL + HORIZON, energy_wh, energy_wh * TRUE_PRICE // 1000, 0

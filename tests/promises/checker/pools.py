@@ -80,6 +80,12 @@ def check_rents(district, signed, positions, days, verdict):
             )
         for bill in day.bills:
             paid_micros = grid_micros[bill.site] * (not district.is_shared_limit(bill.site))
+            if district.sites[bill.site].is_grid_connection and bill.energies[0].late_wh:
+                # The rent in its late energy is of earlier days, and at most that energy's `correction`.
+                bound_micros = abs(lines.get_amount(bill, lines.CORRECTION, 0))
+                late_micros = lines.get_amount(bill, lines.RENT, 0) - paid_micros
+                late_micros = max(min(late_micros, bound_micros), -bound_micros)
+                paid_micros, pool_micros = paid_micros + late_micros, pool_micros + late_micros
             lines.check_lines(bill, {(lines.RENT, 0): paid_micros}, verdict)
             pool_micros += lines.sum_lines(bill, lines.OVERRUN, lines.UNMETERED)
         if abs(day.rent_pool.amount_micros + pool_micros) > tolerance_micros:

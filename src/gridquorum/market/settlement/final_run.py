@@ -45,7 +45,11 @@ from gridquorum.market.settlement.exposure import (
 )
 from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
-from gridquorum.market.settlement.late_refunds import assign_late_refunds, move_late_refunds
+from gridquorum.market.settlement.late_refunds import (
+    assign_late_refunds,
+    count_late_intervals,
+    move_late_refunds,
+)
 from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, share_pools, sum_postings
 from gridquorum.market.settlement.restitutions import add_liable_sites, post_revisions
 from gridquorum.market.settlement.shown_ranges import ShownRanges, measure_shown_ranges
@@ -59,6 +63,7 @@ from gridquorum.market.settlement.suspense import (
 from gridquorum.market.settlement.utility_accounts import (
     EnergySpan,
     UtilityAccounts,
+    charge_late_rents,
     pay_charges_from_rent,
     record_energy,
     record_imports,
@@ -220,9 +225,15 @@ def _charge_intervals(
             postings += post_revisions(suspense.restitutions, refunds.restitutions, network.site_count)
             suspense = replace(suspense, restitutions=refunds.restitutions)
             postings += (Posting(LineKind.CORRECTION, *item) for item in enumerate(late_micros[sites].T))
-            utility = record_late_flows(
-                network, utility, interval, day.late.energy_wh[:, ELECTRICITY], late_micros[:, ELECTRICITY]
+            late_wh, counts = (
+                day.late.energy_wh[:, ELECTRICITY],
+                count_late_intervals(day, run.opening_anchors),
             )
+            late_rents = charge_late_rents(network, utility, interval, late_wh, counts[:, ELECTRICITY])
+            lines_micros = late_micros[sites, ELECTRICITY] + late_rents.amounts_micros
+            utility = record_late_flows(network, utility, interval, late_wh[sites], lines_micros)
+            postings.append(late_rents)
+            rent_micros += sum_amounts(late_rents.amounts_micros)
             suspense, rulings = resume_rulings(
                 network, suspense, energy, day.late.energy_wh, day.is_in_doubt[:, 0]
             )

@@ -22,14 +22,14 @@ from gridquorum.market.reconciliation.day_validation import DayValidation
 from gridquorum.market.reconciliation.residuals import get_band_ppm
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.charges import sum_residuals
-from gridquorum.market.settlement.pools import share_losses, share_pool, sum_by_site
+from gridquorum.market.settlement.pools import compute_shares, share_losses, share_pool, sum_by_site
 from gridquorum.market.settlement.restitutions import Restitution
 from gridquorum.market.settlement.suspense import SuspenseAccounts
 from gridquorum.market.settlement.utility_accounts import EnergySpan
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.final_bills import Pool
-from gridquorum.protocol.units import HEAT, MARKET_COUNT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 
 class _Share(NamedTuple):
@@ -54,7 +54,7 @@ def assign_late_refunds(day: DayValidation, anchors: Anchors, suspense: Suspense
     """`anchors` and `suspense` are those of the day's start. Carried rulings settle their own late energy."""
     network, end_interval, late_wh = day.network, day.window.first_interval, day.late.energy_wh
     counts, carried_nodes = (
-        _count_late_intervals(day, anchors),
+        count_late_intervals(day, anchors),
         {item.node for item in suspense.carried_rulings},
     )
     restituted_micros, pooled_micros = np.zeros((2, network.node_count, MARKET_COUNT), np.int64)
@@ -111,20 +111,15 @@ def move_late_refunds(
     """`anchors` and `suspense` are those of the day's start. `weights_wh` is by site and market."""
     network, end_interval = day.network, day.window.first_interval
     late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices).astype(object)
-    counts, moved_micros = _count_late_intervals(day, anchors), np.zeros(network.site_count, np.int64)
+    counts, moved_micros = count_late_intervals(day, anchors), np.zeros(network.site_count, np.int64)
     refunds = assign_late_refunds(day, anchors, suspense)
     is_pooled = _find_pooled_nodes(day, suspense)[:, None] | (refunds.pooled_micros > 0)
     for span in spans:
         first_intervals = np.maximum(end_interval - counts, span.first_interval)
         overlap_counts = (span.end_interval - first_intervals).clip(0)
-        if span.heat_weights_wh is None or not overlap_counts.any():
+        if not overlap_counts.any():
             continue
         part_micros = np.asarray(late_micros * overlap_counts // counts.clip(1), np.int64)
-        past_wh = np.zeros_like(weights_wh)
-        past_wh[: len(span.weights_wh)] = (span.weights_wh - span.heat_weights_wh)[:, None]
-        past_wh[: len(span.weights_wh), HEAT] = span.heat_weights_wh
-        # A site that has left gets no further line.
-        past_wh *= weights_wh > 0
         pools_micros = sum_residuals(network, part_micros)
         for node, intervals, amounts_micros in refunds.shares:
             start = max(intervals.start, end_interval - int(counts.max()))
@@ -132,10 +127,23 @@ def move_late_refunds(
             pools_micros[node] += [
                 item * count // max(intervals.stop - start, 1) for item in amounts_micros.tolist()
             ]
-        pools_micros *= is_pooled * (network.tree.sum_subtrees(past_wh) > 0)
-        moved_micros += _share_gaps(network, pools_micros, past_wh)
-        moved_micros -= _share_gaps(network, pools_micros, weights_wh)
+        past_wh = _split_weights(span, weights_wh)
+        # A site that has left is refunded, but not charged, since its collateral may have been returned.
+        for sign, payers_wh in ((-1, past_wh), (1, past_wh * (weights_wh > 0))):
+            is_moved = is_pooled & (sign * pools_micros > 0) & (network.tree.sum_subtrees(payers_wh) > 0)
+            moved_micros += _share_gaps(network, pools_micros * is_moved, payers_wh)
+            moved_micros -= _share_gaps(network, pools_micros * is_moved, weights_wh)
     return Posting(LineKind.FEEDER_LOSS, None, moved_micros)
+
+
+def _split_weights(span: EnergySpan, today_wh: Int64Array) -> Int64Array:
+    """Return the weights of `span` by site and market. If it lacks the heat, today's ratios split it."""
+    past_wh, today_wh = np.zeros_like(today_wh), today_wh[: len(span.weights_wh)]
+    heat_wh = span.heat_weights_wh
+    if heat_wh is None:
+        heat_wh = compute_shares(span.weights_wh, today_wh.sum(1), today_wh[:, HEAT])
+    past_wh[: len(heat_wh), ELECTRICITY], past_wh[: len(heat_wh), HEAT] = span.weights_wh - heat_wh, heat_wh
+    return past_wh
 
 
 def _list_earlier_values(day: DayValidation, values: NDArray[Any]) -> tuple[Int64Array, NDArray[Any]]:
@@ -144,7 +152,7 @@ def _list_earlier_values(day: DayValidation, values: NDArray[Any]) -> tuple[Int6
     return day.installations.get_meters(day.network.site_count)[rows], values[rows]
 
 
-def _count_late_intervals(day: DayValidation, anchors: Anchors) -> Int64Array:
+def count_late_intervals(day: DayValidation, anchors: Anchors) -> Int64Array:
     """Return by meter and market the number of final intervals that its late energy belongs to."""
     counts = 0 * day.late.energy_wh
     np.maximum.at(counts, *_list_earlier_values(day, anchors.price_counts * anchors.is_estimated))

@@ -24,7 +24,7 @@ from gridquorum.market.core.tariffs import TARIFF_TOLERANCE_DIVISOR, GridTerms
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
 from gridquorum.market.reconciliation.residuals import get_band_ppm
-from gridquorum.market.settlement.amounts import split_amount, sum_amounts
+from gridquorum.market.settlement.amounts import compute_values, split_amount, sum_amounts
 from gridquorum.market.settlement.interval_terms import IntervalTerms
 from gridquorum.market.settlement.peak_charges import (
     MAX_MONTH_COUNT,
@@ -50,9 +50,10 @@ MAX_DAILY_WEIGHT_COUNT: Final = 4_000
 # That energy may have earned at most the same fraction of the invoice.
 ENERGY_TOLERANCE_DIVISOR: Final = 32
 # The columns of an interval: its advance, and the part of its declared charge that no advance has paid yet.
-# A `_Flow` for its import follows, and one for its export.
+# A `_Flow` for its import follows, one for its export, and what the rent adds to the price of its net draw.
 _SITE, _INTERVAL, _ADVANCE_MICROS, _UNPAID_MICROS = range(4)
 _IMPORT, _EXPORT = slice(4, 9), slice(9, 14)
+_RENT_PRICE: Final = _EXPORT.stop
 _W_PER_KW: Final = 1000
 
 
@@ -83,7 +84,7 @@ class EnergySpan(Record, frozen=True):
 
 class UtilityAccounts(Record, frozen=True):
     # Of the final intervals that no invoice has settled, and of the late energy in them.
-    flows: Int64Array = field(default_factory=lambda: np.zeros((0, _EXPORT.stop), np.int64))
+    flows: Int64Array = field(default_factory=lambda: np.zeros((0, _RENT_PRICE + 1), np.int64))
     # By a month's first interval.
     peaks: dict[int, MonthPeak] = field(default_factory=dict)
     # The first and the end interval of each run of invoiced intervals, in order.
@@ -120,18 +121,37 @@ def record_imports(
         )
         power_w = QWH_PER_WH * int(energy.net_wh[site, ELECTRICITY])
         imported, exported = _value_flows(terms, site, power_w, int(rents_micros[site]))
-        rows.append((site, interval, advances_micros[site], unpaid_micros, *imported, *exported))
+        rent_price = _compute_rent_price(
+            rent.terms, terms.position.prices_micros_per_kwh[ELECTRICITY], power_w
+        )
+        rows.append((site, interval, advances_micros[site], unpaid_micros, *imported, *exported, rent_price))
     is_kept = old.flows[:, _INTERVAL] > interval - MAX_UNINVOICED_INTERVAL_COUNT
     flows, peaks = np.vstack((old.flows[is_kept], *rows)), dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
     return replace(old, flows=flows, peaks=peaks), Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
 
 
+def charge_late_rents(
+    network: MeterNetwork, accounts: UtilityAccounts, interval: int, late_wh: Int64Array, counts: Int64Array
+) -> Posting:
+    """Return the congestion rent in the holders' late electricity, at the mean rate of its intervals.
+
+    The arrays are by meter. `counts` has the number of those intervals, which end before `interval`.
+    """
+    rents_micros, flows = np.zeros(network.site_count, np.int64), accounts.flows
+    for site in network.grid_sites:
+        if counts[site] and site != network.shared_limit_site:
+            is_late = (flows[:, _SITE] == site) & (flows[:, _INTERVAL] >= interval - counts[site])
+            price = sum_amounts(flows[is_late, _RENT_PRICE]) // int(counts[site])
+            rents_micros[site] = compute_values(QWH_PER_WH * late_wh[[site]], price)[0]
+    return Posting(LineKind.RENT, ELECTRICITY, rents_micros)
+
+
 def record_late_flows(
     network: MeterNetwork, old: UtilityAccounts, interval: int, late_wh: Int64Array, late_micros: Int64Array
 ) -> UtilityAccounts:
-    """Add the holders' late electricity, and its `correction` lines, from the days before `interval`.
+    """Add the holders' late electricity, and its lines after the rent, from the days before `interval`.
 
-    The arrays are by meter. An estimate has covered a holder's own devices first, so this is the utility's.
+    The arrays are by site. An estimate has covered a holder's own devices first, so this is the utility's.
     """
     if not any(start < interval <= end for start, end in old.invoiced_periods):
         interval -= 1
@@ -143,7 +163,7 @@ def record_late_flows(
             energy_qwh = QWH_PER_WH * int(late_wh[site]) * (1 if is_export else -1)
             flow = _Flow(energy_qwh, clip_magnitude(-int(late_micros[site]), MAX_PAYMENT_MICROS), 0, 0, 0)
             imported, exported = (_NO_FLOW, flow) if is_export else (flow, _NO_FLOW)
-            rows.append((site, interval, 0, 0, *imported, *exported))
+            rows.append((site, interval, 0, 0, *imported, *exported, 0))
     return replace(old, flows=np.vstack((old.flows, *rows))) if rows else old
 
 
@@ -245,6 +265,14 @@ def merge_periods(periods: Iterable[tuple[int, int]]) -> tuple[tuple[int, int], 
         else:
             merged.append((start, end))
     return tuple(item for item in merged if item[1] > merged[-1][1] - MAX_UNINVOICED_INTERVAL_COUNT)
+
+
+def _compute_rent_price(terms: GridTerms, price: int, power_w: int) -> int:
+    """Return what the rent adds to `price` for the utility's last kWh, if the meter shows `power_w`."""
+    excess_price = terms.excess_price * (terms.compute_excess_w(power_w) > 0)
+    if power_w <= 0:
+        return min(terms.import_price + excess_price - price, 0)
+    return max(terms.export_price - excess_price - price, 0)
 
 
 def _value_flows(

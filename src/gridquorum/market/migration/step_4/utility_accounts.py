@@ -26,6 +26,8 @@ def migrate_utility_accounts(members: Members, old: layout_4.UtilityAccounts) ->
         export_qwh,
         -export_micros,
         *own_flows,
+        # Nor have they kept the rent per kWh.
+        0 * site,
     )
     # Each holder's invoices were recorded in order.
     periods = []
