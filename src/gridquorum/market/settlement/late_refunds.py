@@ -6,17 +6,16 @@ The part from a time of doubt refunds the suspense account instead, or the resti
 """
 
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from gridquorum.market.core.arithmetic import PPM
-from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.core.packed_tables import read_rows
 from gridquorum.market.core.postings import Posting
-from gridquorum.market.metering.installations import Anchors
+from gridquorum.market.metering.installations import NO_INDEX, Anchors
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.reconciliation.day_validation import DayValidation
 from gridquorum.market.reconciliation.residuals import get_band_ppm
@@ -50,55 +49,91 @@ class LateRefunds(NamedTuple):
     shares: list[_Share]
 
 
+class _LateItems(NamedTuple):
+    """One item for each meter, market and balance with late energy, sorted by node."""
+
+    nodes: Int64Array
+    markets: Int64Array
+    # Positive if it reduces the balance's gap.
+    energy_wh: Int64Array
+    prices: Int64Array
+    first_intervals: Int64Array
+    # 1 if a balance has changed its estimate.
+    is_adjusted: Int64Array
+
+    def select_node(self, node: int) -> "_LateItems":
+        rows = slice(*np.searchsorted(self.nodes, (node, node + 1)))
+        return _LateItems._make(column[rows] for column in self)
+
+    def sum_values(self, energy_wh: Int64Array) -> Int64Array:
+        """Return by market the value of `energy_wh`, which is by item."""
+        return sum_rows(compute_values(QWH_PER_WH * energy_wh, self.prices), self.markets, MARKET_COUNT)
+
+    def compute_doubted_wh(
+        self, end_interval: int, intervals: range, max_steady_wh: Int64Array
+    ) -> Int64Array:
+        """Return the part of each item that a gap in doubt during `intervals` has contained.
+
+        Such a gap excludes its balance's steady error. An item that began earlier may be part of that, up to
+        `max_steady_wh`, which is by market. The items end before `end_interval`.
+        """
+        overlap_counts = (intervals.stop - self.first_intervals.clip(intervals.start)).clip(0)
+        energy_wh = compute_shares(self.energy_wh, end_interval - self.first_intervals, overlap_counts)
+        is_large = np.abs(energy_wh) > max_steady_wh[self.markets]
+        return np.asarray(energy_wh * (is_large | (self.first_intervals >= intervals.start)))
+
+
 def assign_late_refunds(day: DayValidation, anchors: Anchors, suspense: SuspenseAccounts) -> LateRefunds:
     """`anchors` and `suspense` are those of the day's start. Carried rulings settle their own late energy."""
-    network, end_interval, late_wh = day.network, day.window.first_interval, day.late.energy_wh
-    counts, carried_nodes = (
-        count_late_intervals(day, anchors),
-        {item.node for item in suspense.carried_rulings},
-    )
+    network, end_interval, all_items = day.network, day.window.first_interval, _list_late_items(day, anchors)
+    nodes = set(all_items.nodes.tolist()) - {ruling.node for ruling in suspense.carried_rulings}
     restituted_micros, pooled_micros = np.zeros((2, network.node_count, MARKET_COUNT), np.int64)
-    if not late_wh.any():
-        return LateRefunds(suspense.restitutions, restituted_micros, pooled_micros, [])
-
-    def value_energy(node: int, energy_wh: Int64Array) -> Int64Array:
-        return np.asarray(
-            -sum_residuals(network, compute_values(QWH_PER_WH * energy_wh, day.late.prices))[node]
-        )
-
-    def select_doubted_wh(intervals: range, throughput_wh: Int64Array) -> Int64Array:
-        """A gap in doubt excludes its balance's steady error. Energy that began before `intervals` may be
-        part of that, unless it exceeds the whole range of such errors."""
-        overlap_counts = (intervals.stop - np.maximum(end_interval - counts, intervals.start)).clip(0)
-        energy_wh = np.asarray(late_wh.astype(object) * overlap_counts // counts.clip(1), np.int64)
-        is_large = np.abs(energy_wh) > throughput_wh * 2 * get_band_ppm(network.parameters) // PPM
-        return np.asarray(energy_wh * (is_large | (end_interval - counts >= intervals.start)))
-
+    # From one end of the meters' errors to the other.
+    steady_ppm = 2 * get_band_ppm(network.parameters)
     restitutions, shares = list(suspense.restitutions), []
-    for index, item in enumerate(restitutions):
-        if item.node in carried_nodes or item.end_interval <= end_interval - counts.max():
+    for index, old in enumerate(suspense.restitutions):
+        if old.node not in nodes:
             continue
-        intervals = range(item.first_interval, item.end_interval)
-        doubted_wh = select_doubted_wh(
-            intervals, read_rows(item.weights_wh, np.arange(network.site_count)).sum(0)
-        )
-        refund_micros = np.minimum(value_energy(item.node, doubted_wh), item.amounts_micros).clip(0)
+        items, intervals = all_items.select_node(old.node), range(old.first_interval, old.end_interval)
+        throughput_wh = read_rows(old.weights_wh, np.arange(network.site_count)).sum(0)
+        doubted_wh = items.compute_doubted_wh(end_interval, intervals, throughput_wh * steady_ppm // PPM)
+        refund_micros = np.minimum(items.sum_values(doubted_wh), old.amounts_micros).clip(0)
         restitutions[index] = replace(
-            item, amounts_micros=tuple((item.amounts_micros - refund_micros).tolist())
+            old, amounts_micros=tuple((old.amounts_micros - refund_micros).tolist())
         )
-        restituted_micros[item.node] += refund_micros
-        shares.append(_Share(item.node, intervals, refund_micros))
-    # Where a balance has changed an estimate, nobody has paid for the gap that the late energy shows.
-    is_adjusted = np.zeros(late_wh.shape, np.bool_)
-    np.logical_or.at(is_adjusted, *_list_earlier_values(day, anchors.adjusted_wh != 0))
-    for node in sorted({*np.flatnonzero(day.is_in_doubt[:, 0]).tolist()} - carried_nodes):
+        restituted_micros[old.node] += refund_micros
+        shares.append(_Share(old.node, intervals, refund_micros))
+    max_steady_wh = suspense.sum_weights_wh(network) * steady_ppm // PPM
+    for node in sorted(nodes.intersection(np.flatnonzero(day.is_in_doubt[:, 0]).tolist())):
+        items = all_items.select_node(node)
         intervals = range(suspense.first_intervals.get(node, end_interval), end_interval)
-        doubted_wh = select_doubted_wh(intervals, suspense.sum_weights_wh(network, node))
-        earlier_micros = value_energy(node, (late_wh - doubted_wh) * ~is_adjusted) - restituted_micros[node]
-        total_micros = value_energy(node, late_wh) - restituted_micros[node]
+        earlier_wh = items.energy_wh - items.compute_doubted_wh(end_interval, intervals, max_steady_wh[node])
+        # After an adjusted estimate, nobody has paid for the gap that the late energy shows.
+        earlier_micros, total_micros = (
+            items.sum_values(energy_wh) - restituted_micros[node]
+            for energy_wh in (earlier_wh * (1 - items.is_adjusted), items.energy_wh)
+        )
         pooled_micros[node] = np.minimum(earlier_micros, total_micros).clip(0)
         shares.append(_Share(node, intervals, total_micros - pooled_micros[node]))
     return LateRefunds(tuple(restitutions), restituted_micros, pooled_micros, shares)
+
+
+def _list_late_items(day: DayValidation, anchors: Anchors) -> _LateItems:
+    network, late = day.network, day.late
+    is_adjusted = np.zeros_like(late.energy_wh)
+    np.maximum.at(is_adjusted, *_list_earlier_values(day, (anchors.adjusted_wh != 0).astype(np.int64)))
+    first_intervals = day.window.first_interval - count_late_intervals(day, anchors)
+    # The first side is the balance above a meter, and the second the one below it.
+    nodes = np.stack((network.downstream_nodes, network.upstream_nodes))
+    upstream_signs = network.get_upstream_signs(np.arange(network.meter_count))[:, None]
+    energy_wh = np.stack((late.energy_wh, -upstream_signs * late.energy_wh)) * (nodes != NO_INDEX)
+    cells = (energy_wh * network.has_balance[nodes, np.arange(MARKET_COUNT)]).nonzero()
+    own_columns = (column[cells[1:]] for column in (late.prices, first_intervals, is_adjusted))
+    columns, order = (
+        (nodes[cells], cells[2], energy_wh[cells], *own_columns),
+        nodes[cells].argsort(kind="stable"),
+    )
+    return _LateItems._make(column[order] for column in columns)
 
 
 def move_late_refunds(
@@ -112,7 +147,7 @@ def move_late_refunds(
     network, end_interval = day.network, day.window.first_interval
     late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices).astype(object)
     counts, moved_micros = count_late_intervals(day, anchors), np.zeros(network.site_count, np.int64)
-    refunds = assign_late_refunds(day, anchors, suspense)
+    refunds, min_interval = assign_late_refunds(day, anchors, suspense), end_interval - int(counts.max())
     is_pooled = _find_pooled_nodes(day, suspense)[:, None] | (refunds.pooled_micros > 0)
     for span in spans:
         first_intervals = np.maximum(end_interval - counts, span.first_interval)
@@ -122,7 +157,7 @@ def move_late_refunds(
         part_micros = np.asarray(late_micros * overlap_counts // counts.clip(1), np.int64)
         pools_micros = sum_residuals(network, part_micros)
         for node, intervals, amounts_micros in refunds.shares:
-            start = max(intervals.start, end_interval - int(counts.max()))
+            start = max(intervals.start, min_interval)
             count = max(min(intervals.stop, span.end_interval) - max(start, span.first_interval), 0)
             pools_micros[node] += [
                 item * count // max(intervals.stop - start, 1) for item in amounts_micros.tolist()
@@ -131,8 +166,9 @@ def move_late_refunds(
         # A site that has left is refunded, but not charged, since its collateral may have been returned.
         for sign, payers_wh in ((-1, past_wh), (1, past_wh * (weights_wh > 0))):
             is_moved = is_pooled & (sign * pools_micros > 0) & (network.tree.sum_subtrees(payers_wh) > 0)
-            moved_micros += _share_gaps(network, pools_micros * is_moved, payers_wh)
-            moved_micros -= _share_gaps(network, pools_micros * is_moved, weights_wh)
+            if is_moved.any():
+                moved_micros += _share_gaps(network, pools_micros * is_moved, payers_wh)
+                moved_micros -= _share_gaps(network, pools_micros * is_moved, weights_wh)
     return Posting(LineKind.FEEDER_LOSS, None, moved_micros)
 
 
@@ -146,7 +182,7 @@ def _split_weights(span: EnergySpan, today_wh: Int64Array) -> Int64Array:
     return past_wh
 
 
-def _list_earlier_values(day: DayValidation, values: NDArray[Any]) -> tuple[Int64Array, NDArray[Any]]:
+def _list_earlier_values(day: DayValidation, values: Int64Array) -> tuple[Int64Array, Int64Array]:
     """Return the meters of the installations that began before `day`, and their rows of `values`."""
     rows = np.flatnonzero(day.installations.starts_ms < day.window.start_ms)
     return day.installations.get_meters(day.network.site_count)[rows], values[rows]

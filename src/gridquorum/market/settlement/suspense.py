@@ -49,12 +49,12 @@ class SuspenseAccounts(Record, frozen=True):
     def get_balances(self, node_count: int) -> Int64Array:
         return np.pad(self.balances_micros, ((0, node_count - len(self.balances_micros)), (0, 0)))
 
-    def sum_weights_wh(self, network: MeterNetwork, node: int) -> Int64Array:
-        """Return by market the energy of the sites below `node`, in the longest doubt on each one's path."""
-        if self.weights_wh is None:
-            return np.zeros(MARKET_COUNT, np.int64)
-        is_below = network.tree.find_subtree_sites(node)[: len(self.weights_wh)]
-        return np.asarray((self.weights_wh.max(2) * is_below).sum(0))
+    def sum_weights_wh(self, network: MeterNetwork) -> Int64Array:
+        """Return by node and market its sites' energy, each in the longest doubt on its path."""
+        weights_wh = np.zeros((network.site_count, MARKET_COUNT), np.int64)
+        if self.weights_wh is not None:
+            weights_wh[: len(self.weights_wh)] = self.weights_wh.max(2)
+        return network.tree.sum_subtrees(weights_wh)
 
 
 class GapSettlement(NamedTuple):
