@@ -8,6 +8,6 @@
 - **Cost and limits.** The spans take twice the space. A site cannot recompute the line, since others' late energy is private. Late energy counts evenly over its intervals.
 - **A balance with a case.** All of its late energy went to the suspense account. The test for that, written by a model, showed a thief that paid 9.57 for 50.73, since a neighbour's backdated join had brought a day's refunds into its gap.
   The account now knows since when its gap is in doubt, and takes only the late energy that [was part of it](bug-exchange-signed-after-final-day.md). The rest returns to those who paid, and the thief pays 47.97. The remainder is the joiner's part of the steady error, which lasts until the ruling.
-  Late energy that corrects a substituted estimate stays in the account, since it reveals a gap that nobody has paid for. A doubt that spans the upgrade counts from the upgrade. Test: `test_backdated_join_refunds_the_neighbours_while_its_feeder_has_a_case`.
+  Late energy that corrects an estimate stays in the account, since it may reveal a gap that nobody has paid for. A first version pooled that too, and moved 5.64 of a recorded ruling to the neighbours. A doubt that spans the upgrade still takes all of it, since its start is unknown. Test: `test_backdated_join_refunds_the_neighbours_while_its_feeder_has_a_case`.
 - **Days from before the upgrade** had today's weights, since rules 4 kept none by market. Their totals are now split by each site's part of heat today, which is exact while that part is constant. Test: `test_backdated_join_refunds_by_the_weights_of_a_day_from_before_the_upgrade`.
 - **A site that has left** got no refund, and now does. It is still not charged for negative late energy, since its collateral may have been returned. Test: `test_backdated_join_refunds_a_site_that_has_left`.

@@ -58,8 +58,8 @@ class _LateItems(NamedTuple):
     energy_wh: Int64Array
     prices: Int64Array
     first_intervals: Int64Array
-    # 1 if a balance has changed its estimate.
-    is_adjusted: Int64Array
+    # 1 if it corrects an estimate, and 0 if nothing was billed, as before a backdated record.
+    has_estimate: Int64Array
 
     def select_node(self, node: int) -> "_LateItems":
         rows = slice(*np.searchsorted(self.nodes, (node, node + 1)))
@@ -108,10 +108,10 @@ def assign_late_refunds(day: DayValidation, anchors: Anchors, suspense: Suspense
         items = all_items.select_node(node)
         intervals = range(suspense.first_intervals.get(node, end_interval), end_interval)
         earlier_wh = items.energy_wh - items.compute_doubted_wh(end_interval, intervals, max_steady_wh[node])
-        # After an adjusted estimate, nobody has paid for the gap that the late energy shows.
+        # An estimate may have hidden a gap that nobody has paid for, and that the late energy reveals.
         earlier_micros, total_micros = (
             items.sum_values(energy_wh) - restituted_micros[node]
-            for energy_wh in (earlier_wh * (1 - items.is_adjusted), items.energy_wh)
+            for energy_wh in (earlier_wh * (1 - items.has_estimate), items.energy_wh)
         )
         pooled_micros[node] = np.minimum(earlier_micros, total_micros).clip(0)
         shares.append(_Share(node, intervals, total_micros - pooled_micros[node]))
@@ -120,15 +120,15 @@ def assign_late_refunds(day: DayValidation, anchors: Anchors, suspense: Suspense
 
 def _list_late_items(day: DayValidation, anchors: Anchors) -> _LateItems:
     network, late = day.network, day.late
-    is_adjusted = np.zeros_like(late.energy_wh)
-    np.maximum.at(is_adjusted, *_list_earlier_values(day, (anchors.adjusted_wh != 0).astype(np.int64)))
+    has_estimate = np.zeros_like(late.energy_wh)
+    np.maximum.at(has_estimate, *_list_earlier_values(day, np.sign(np.abs(anchors.billed_wh))))
     first_intervals = day.window.first_interval - count_late_intervals(day, anchors)
     # The first side is the balance above a meter, and the second the one below it.
     nodes = np.stack((network.downstream_nodes, network.upstream_nodes))
     upstream_signs = network.get_upstream_signs(np.arange(network.meter_count))[:, None]
     energy_wh = np.stack((late.energy_wh, -upstream_signs * late.energy_wh)) * (nodes != NO_INDEX)
     cells = (energy_wh * network.has_balance[nodes, np.arange(MARKET_COUNT)]).nonzero()
-    own_columns = (column[cells[1:]] for column in (late.prices, first_intervals, is_adjusted))
+    own_columns = (column[cells[1:]] for column in (late.prices, first_intervals, has_estimate))
     columns, order = (
         (nodes[cells], cells[2], energy_wh[cells], *own_columns),
         nodes[cells].argsort(kind="stable"),

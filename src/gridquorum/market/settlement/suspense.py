@@ -9,7 +9,7 @@ settles the late energy and the rest of that gap, which therefore refund whoever
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import field
@@ -32,6 +32,9 @@ from gridquorum.protocol.feeder_parents import MAX_FEEDER_DEPTH
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
+# A doubt that began then takes all late energy while it lasts, and its restitution gets none.
+UNKNOWN_INTERVAL: Final = 0
+
 
 class SuspenseAccounts(Record, frozen=True):
     # By node and market: what each has paid for its gap.
@@ -41,7 +44,7 @@ class SuspenseAccounts(Record, frozen=True):
     weights_wh: Int64Array | None = None
     # At most one for each node, or one for each of its liable sites.
     carried_rulings: tuple[GapRuling, ...] = ()
-    # By node whose gap is in doubt: since when.
+    # By node whose gap is in doubt: since when, or UNKNOWN_INTERVAL.
     first_intervals: dict[int, int] = field(default_factory=dict)
     # Oldest first.
     restitutions: tuple[Restitution, ...] = ()
@@ -220,7 +223,7 @@ def _create_restitution(
     }
     return Restitution(
         ruling.node,
-        intervals.start,
+        intervals.stop if intervals.start == UNKNOWN_INTERVAL else intervals.start,
         intervals.stop,
         tuple(amounts_micros),
         pack_table(weights_wh),

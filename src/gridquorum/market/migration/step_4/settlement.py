@@ -23,7 +23,7 @@ from gridquorum.market.settlement.interval_terms import (
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.settlement.penalties import FeeCounts, Penalties
 from gridquorum.market.settlement.settlement import Settlement
-from gridquorum.market.settlement.suspense import SuspenseAccounts
+from gridquorum.market.settlement.suspense import UNKNOWN_INTERVAL, SuspenseAccounts
 from gridquorum.market.settlement.waterfall import Allocation
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import MARKET_COUNT
@@ -107,7 +107,10 @@ def _migrate_rulings(old: tuple[layout_4.GapRuling, ...]) -> tuple[GapRuling, ..
 
 
 def _migrate_suspense(old: layout_4.SuspenseAccounts) -> SuspenseAccounts:
-    return copy_record(old, SuspenseAccounts, carried_rulings=(), first_intervals={}, restitutions=())
+    first_intervals = dict.fromkeys(np.flatnonzero(old.balances_micros.any(1)).tolist(), UNKNOWN_INTERVAL)
+    return copy_record(
+        old, SuspenseAccounts, carried_rulings=(), first_intervals=first_intervals, restitutions=()
+    )
 
 
 def _migrate_validation(old: layout_4.DayValidation) -> DayValidation:
