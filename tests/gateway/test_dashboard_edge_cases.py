@@ -51,7 +51,7 @@ def test_account_has_invoices_arrears_and_a_call_and_held_money_is_no_row(incide
         site["account"] |= {
             "uninvoiced": "140.004",
             "provisional": "15.004",
-            "invoices": [times | {"amount": "1200.001"}, times | {"amount": "-30.009"}],
+            "invoices": [times | {"amount": amount, "carried": "0"} for amount in ("1200.001", "-30.009")],
             "arrears": "75.5",
             "called": "300",
             "call_due": "2027-01-13T09:30:00Z",

@@ -231,7 +231,11 @@ FIELDS_BY_MODEL: Final = {
         "call_due": "When that call is due.",
         "transfer_digit_count": "The decimal places of a bank transfer. Round a debt up to them, never down.",
     },
-    "Invoice": {"end": "The end of its last interval.", "due": "When it must be paid."},
+    "Invoice": {
+        "end": "The end of its last interval.",
+        "due": "When it must be paid.",
+        "carried": "The part of `amount` that a default has carried over, less what it has already settled.",
+    },
     "StatementAnswer": {
         "differing_row_count": "The number of rows whose recomputed amount differs from the billed one.",
         "provisional_total": "The part of `total` in the rows whose `status` is provisional.",
