@@ -166,6 +166,20 @@ def test_liable_sites_share_the_gap_if_both_rulings_await_readings(is_liable):
     check_money_is_conserved(district)
 
 
+def test_site_that_is_ruled_liable_days_later_takes_its_share_and_is_blocked_until_then():
+    district = create_district_with_first_ruling()
+    while not district.published_days.summaries:
+        district.publish()
+        district.run(HORIZON // 2, lost_meters=(0, 1))
+    before_micros = district.published_days.sum_lines(0, LineKind.RESTITUTION)
+    assert vote(district, Ruling(district.height, 2, Verdict.SITE_LIABLE, 1, 0), range(3)) == []
+    district.run(1, lost_meters=(0, 1))
+    assert district.state.settlement.clearing.blocked_micros[1] >= before_micros > 0
+    first_micros, second_micros = (district.sum_lines(site, LineKind.RESTITUTION) for site in (0, 1))
+    assert first_micros == before_micros // 2 <= second_micros
+    check_money_is_conserved(district)
+
+
 def test_wrong_receipt_is_reversed_although_its_site_has_debts():
     district = ClearedDistrict()
     district.publish()
