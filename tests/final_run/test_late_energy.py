@@ -76,6 +76,16 @@ def test_backdated_exchange_refunds_the_restitution_for_its_energy(ruling_index,
     assert ledger.days.history.balancing_micros == pytest.approx(0, abs=1_000_000)
 
 
+def join_site(ledger, district, site, start):
+    """Return its index in `ledger`, which follows the grid connection's."""
+    old, joiner = district.network, district.grid + 1
+    rows = np.r_[:joiner, site]
+    ledger.network = replace(old, site_nodes=old.site_nodes[rows], connections_w=old.connections_w[rows])
+    meter = district.describe_meter(site, start * INTERVAL_MS)._replace(site=joiner)
+    ledger.days = open_days.install_meter(ledger.days, meter)
+    return joiner
+
+
 def settle_late_join(district, start, rulings=(), ruling_index=1, leaver=None):
     """Site 5 draws from interval `start` on, and joins once the first day is final."""
     site, readings = 5, district.sign_all_readings()
@@ -89,11 +99,7 @@ def settle_late_join(district, start, rulings=(), ruling_index=1, leaver=None):
     record_intervals(ledger, district, HORIZON + 10)
     ledger.finish_runs()
     record_intervals(ledger, district)
-    old, joiner = district.network, district.grid + 1
-    rows = np.r_[:joiner, site]
-    ledger.network = replace(old, site_nodes=old.site_nodes[rows], connections_w=old.connections_w[rows])
-    meter = district.describe_meter(site, start * INTERVAL_MS)._replace(site=joiner)
-    ledger.days = open_days.install_meter(ledger.days, meter)
+    join_site(ledger, district, site, start)
     ledger.add_readings({len(others): readings[site][start:]})
     ledger.finish_runs()
     return ledger
@@ -223,12 +229,7 @@ def test_join_that_names_a_final_day_refunds_the_neighbours_and_opens_no_case(
     record_intervals(ledger, district, approval)
     ledger.finish_runs()
     record_intervals(ledger, district)
-    # It gets the index after the grid connection's.
-    old, joiner = district.network, district.grid + 1
-    rows = np.r_[:joiner, site]
-    ledger.network = replace(old, site_nodes=old.site_nodes[rows], connections_w=old.connections_w[rows])
-    meter = district.describe_meter(site, start * INTERVAL_MS)._replace(site=joiner)
-    ledger.days = open_days.install_meter(ledger.days, meter)
+    joiner = join_site(ledger, district, site, start)
     while ledger.days.run or ledger.days.first_open_interval < FIRST_INTERVAL + delivery - 10:
         ledger.advance_run()
     ledger.add_readings({len(others): readings[site][start if has_queue else delivery :]})
