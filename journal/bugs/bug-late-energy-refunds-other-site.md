@@ -11,3 +11,4 @@
   Late energy that corrects an estimate stays in the account, since it may reveal a gap that nobody has paid for. A first version pooled that too, and moved 5.64 of a recorded ruling to the neighbours. A doubt that spans the upgrade still takes all of it, since its start is unknown. Test: `test_backdated_join_refunds_the_neighbours_while_its_feeder_has_a_case`.
 - **Days from before the upgrade** had today's weights, since rules 4 kept none by market. Their totals are now split by each site's part of heat today, which is exact while that part is constant. Test: `test_backdated_join_refunds_by_the_weights_of_a_day_from_before_the_upgrade`.
 - **A site that has left** got no refund, and now does. It is still not charged for negative late energy, since its collateral may have been returned. Test: `test_backdated_join_refunds_a_site_that_has_left`.
+- **Still open.** A joiner's unmetered draw stays in its balance's steady error while a gap is in doubt, so the restitution lacks that much in each interval from the join to the ruling: 21.04 for 24.25 in the expected failure `test_join_during_a_theft_removes_the_joiner_from_the_steady_error`. No fix was tried.

@@ -142,6 +142,15 @@ def test_backdated_join_refunds_the_neighbours_while_its_feeder_has_a_case(theft
     assert np.abs(ledger.sum_lines(LineKind.FEEDER_LOSS)).max() < error_micros
 
 
+@mark_known_bug("journal/bugs/bug-late-energy-refunds-other-site.md")
+def test_join_during_a_theft_removes_the_joiner_from_the_steady_error():
+    district = create_joiner_district(0, 2_000)
+    district.gains[1, 0, HORIZON:102] = 0.5
+    ledger = settle_late_join(district, 0, [GapRuling(2, Verdict.SITE_LIABLE, 1)], HORIZON + 8)
+    stolen_micros = 200 * (district.true_wh - district.metered_wh)[1, 0].sum()
+    assert ledger.sum_lines(LineKind.RESTITUTION)[1] == pytest.approx(stolen_micros, rel=0.01)
+
+
 def test_backdated_join_refunds_by_the_weights_of_a_day_from_before_the_upgrade(monkeypatch):
     """Site 1 doubles its draw on the second day. Rules 4 kept no weights by market."""
     monkeypatch.setattr(final_run, "EnergySpan", lambda *fields: EnergySpan(*fields[:3]))
