@@ -88,3 +88,4 @@ Twelve solves of 300 and 400 sites were within 0.004% of the optimum's cost and 
 - **A failed closing** can add 20 to 50 rounds.
 - **Limited feeders** at 4,000 sites still take 32 rounds and 13.6 bids per site, against 38 and 16.2.
 - In `test_standing_sites_do_not_stall_a_price_between_two_costs`, a shortage of 3 kW is priced only by chance. With seven other seeds it kept the lower price in three before these changes, and in about as many after them. The price is right for a target within the tolerance.
+  On a later version, one of 24 seeds did. Its imbalance stayed at 3,000 W for three active rounds, which bars a certificate. Then a full round moved one site by 87 W, so the imbalance was no longer constant, and passed. With 12 kW, which is beyond the tolerance, that seed has the right price.

@@ -36,6 +36,8 @@ The table has the seconds from a roll or drift until a schedule, and until a cer
 The last row is `benchmarks.resolve --site-faults slow-supplier --minutes 11`, whose seven schedules passed the central check. It was measured before [a divergence](bugs/bug-secants-diverge-against-model.md) was fixed. Runs of seeds 6 and 32 passed their limit of 170 s on a contended host, and left no figures.
 In the run of seed 33, rounds that awaited the supplier alone took 63% of the time, and those with sites on 4G 24%.
 
+Before that fix, seed 9101 stayed uncertified for over 90 s on real processes. In simulated time its three repeats then took 41 s each and stayed provisional. A later version, which has that fix, certifies its roll after 23 s.
+
 **What stands in the way of 8 s.** The roll took 6.8 s there, and the two drift solves 9.9 and 11.4 s. I have no trace of those two. Their rounds take 130 ms instead of the simulated 55 to 100, they meet restarting agents, and a revision for further drift begins the count of two answers again.
 
 ## The model

@@ -19,6 +19,8 @@ One function, `certificate.find_outdated_bids`, says which standing bids could c
 - **A leader** can make a site seem slow. So a detached site without a bid keeps the 16 rounds in which a censor is removed.
 
 ### A row that the site did not sign
+This part of the design, and the table's second row, [were undone](bugs/bug-late-site-gets-unsigned-row.md): every solve now waits for such a site.
+
 A site that answers in 6 s is responsive, and a plan at 1 s cannot have its bid. It keeps its last row there, as it did before, and the plan is certified only if it passes the tests of a held site.
 A repeat follows at once, even after a certified plan, waits for the site, and gives way to any trigger. So the site now has a signed row one answer later, where it used to get none. Each trigger costs a second solve for that.
 

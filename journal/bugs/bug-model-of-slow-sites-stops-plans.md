@@ -13,4 +13,4 @@
 
 **Cost.** Several large slow sites get neither modelled rounds nor an early plan. `benchmarks.slow_sites --site-faults slow-supplier --sites 100 --seeds 4` is unchanged: a schedule after 5.3 s and a certified one after 16.0 s, in the median.
 
-**What remains.** This is no proof that the model never costs a plan: one wrong prediction can still set a search back by ten answers. And with many slow sites, the plain search itself can fail a feasible solve, as in 6 of 14 further districts of that differential.
+**What remains.** This is no proof that the model never costs a plan: one wrong prediction can still set a search back by ten answers. And with many slow sites, the plain search itself [can time out](bug-slow-sites-time-out-every-solve.md).

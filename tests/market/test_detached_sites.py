@@ -1,11 +1,13 @@
 """Small slow sites are awaited only while they matter. Neither they nor a leader gain by that."""
 
+import math
+
 import numpy as np
 import pytest
 
 from gridquorum import market
 from gridquorum.market.exchange import certificate
-from gridquorum.market.solve import attendance
+from gridquorum.market.solve import attendance, deniers
 from gridquorum.market.solve.site_tracker import (
     MAX_STALE_ROUND_COUNT,
     MAX_WINDOW_MS,
@@ -43,8 +45,18 @@ class DelayedDistrict(District):
     def close_round(self, omitted_sites=(), elapsed_ms=ROUND_MS):
         for bid in self.create_bids(omitted_sites):
             self.queue.append((self.time_ms + self.delays_ms.get(bid.payload.site, 0), bid))
-        if (awaited_sites := market.get_open_round(self.state).awaited_sites) <= self.delays_ms.keys():
-            elapsed_ms = min(max(map(self.delays_ms.get, awaited_sites)), MAX_WINDOW_MS)
+        open_round = market.get_open_round(self.state)
+        if open_round.awaited_sites <= self.delays_ms.keys():
+            rounds = {open_round.round, *dict(open_round.repeated_rounds)}
+            arrivals = [(due_ms, bid.payload) for due_ms, bid in self.queue]
+            arrivals = [
+                item for item in arrivals if item[1].solve == open_round.solve and item[1].round in rounds
+            ]
+            arrival_ms = max(
+                min((due_ms for due_ms, bid in arrivals if bid.site == site), default=math.inf)
+                for site in open_round.awaited_sites
+            )
+            elapsed_ms = min(max(arrival_ms - self.time_ms, ROUND_MS), MAX_WINDOW_MS)
             self.paced_round_count += 1
         end_ms = self.time_ms + elapsed_ms
         bids = [bid for due_ms, bid in self.queue if due_ms <= end_ms]
@@ -94,18 +106,31 @@ def test_slow_site_costs_at_most_twice_the_healthy_time_and_one_answer(delay_ms)
     assert end_ms <= 2 * (healthy_ms + delay_ms) + MIN_GRACE_ROUND_COUNT * ROUND_MS
 
 
-@pytest.mark.parametrize("delay_ms", [3000, 6000])
-def test_first_plan_does_not_wait_for_a_site_that_takes_longer_than_a_grace_period(delay_ms):
+@pytest.mark.parametrize("delay_ms", [3000, 6000, 9000])
+@pytest.mark.parametrize("change_w", [0, 100_000])
+def test_every_plan_has_the_signed_row_of_a_site_that_is_known_to_be_slow(delay_ms, change_w):
     district = DelayedDistrict()
     district.slow_down(delay_ms)
-    old_row_w = district.state.schedule.plan.power_w[SLOW_SITE]
-    district.change_demand(slice(None), 100_000)
+    for _ in range(2):
+        district.change_demand(slice(None), change_w)
+        district.run_until_idle()
+        ((_, plan),) = district.plans
+        assert plan.is_certified and plan.rounds.all()
+
+
+def test_solve_that_a_held_site_asks_for_awaits_it(monkeypatch):
+    """A wider site that has long been down fills the list of missing sites."""
+    monkeypatch.setattr(deniers, "MAX_DENIER_COUNT", 1)
+    district = DelayedDistrict()
+    for delay_ms in (None, 6000):
+        district.delays_ms = {1: INTERVAL_MS} | ({SLOW_SITE: delay_ms} if delay_ms else {})
+        district.change_demand([], 0)
+        district.run_until_idle()
+    assert not district.plans[0][1].rounds[SLOW_SITE]
+    district.plans.clear()
+    district.request_solve(SLOW_SITE)
     district.run_until_idle()
-    (first_ms, first), (_, last) = district.plans
-    assert first_ms < 2000
-    assert (first.power_w[SLOW_SITE] == old_row_w).all()
-    assert (first.is_certified, first.deniers) == (False, (SLOW_SITE,))
-    assert last.is_certified and last.rounds.all()
+    assert district.plans[0][1].rounds[SLOW_SITE]
 
 
 def test_bid_that_still_passes_the_certificate_is_not_renewed():
@@ -139,7 +164,8 @@ def test_repeated_requests_get_the_same_vector_at_any_prices():
     district.slow_down(6000)
     district.change_demand(slice(None), 100_000)
     vectors_w = []
-    while not district.plans:
+    district.open_solve()
+    while not district.state.solve.tracker.blocking_sites:
         vectors_w.append(district.compute_answer(SLOW_SITE))
         district.close_round()
     assert len(vectors_w) > 4

@@ -17,9 +17,9 @@ def test_price_that_drifts_with_the_rounding_of_held_rows_lets_the_search_end():
     assert max(district.driver.run_solve(district.change_inputs()).round_count for _ in range(5)) < 200
 
 
-@pytest.mark.parametrize("seed", [3, 4])
-def test_standing_sites_do_not_stall_a_price_between_two_costs(seed):
-    """One site is marginal at 0.2. The new target takes all that it has, and 3 kW more at 0.3."""
+@pytest.mark.parametrize(("seed", "shortage_w"), [(3, 3000), (4, 3000), (18, 12_000)])
+def test_standing_sites_do_not_stall_a_price_between_two_costs(seed, shortage_w):
+    """One site is marginal at 0.2. The new target takes all that it has, and `shortage_w` more at 0.3."""
     sites, index = LinearSites(seed, 600), (0, 7)
     sites.values[:, :, *index] = np.array([0.4, 0.3, 0.1, 0.05])[:, None]
     sites.values[1, 0, *index], marginal_w = 0.2, sites.length_w[1, 0, *index] / 2
@@ -29,7 +29,7 @@ def test_standing_sites_do_not_stall_a_price_between_two_costs(seed):
     run = SearchRun(sites)
     run.run_to_verdict()
     first_round, target_w = run.round, run.search.target_w.copy()
-    target_w[index] -= int(marginal_w) + 3000
+    target_w[index] -= int(marginal_w) + shortage_w
     run.change_terms(target_w)
     assert run.run_to_verdict() == Verdict.CERTIFIED
     assert run.search.prices[0, *index] / PRICE_SCALE == pytest.approx(0.3, rel=0.02)

@@ -9,6 +9,7 @@ from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import BoundsChange, SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
+from tests.known_bugs import mark_known_bug
 from tests.market.district import District
 from tests.market.records import replace_nested
 
@@ -113,6 +114,18 @@ def test_tiny_denier_cannot_keep_plans_provisional_by_silence(limit_w, is_certif
     district.request_solve(1)
     district.run_solve(lambda: district.create_bids(excluded=[site]))
     assert district.state.schedule.plan.is_certified == is_certified
+
+
+@mark_known_bug("journal/bugs/bug-silent-site-keeps-plans-provisional.md")
+def test_narrow_site_that_was_awaited_in_vain_keeps_no_plan_provisional():
+    """It has a 24th of the bounds."""
+    district = District(24)
+    district.run_solve()
+    district.demand_w[1:] += 100_000
+    for _ in range(3):
+        district.open_solve()
+        run_without_site(district)
+    assert district.state.schedule.plan.is_certified
 
 
 def test_wide_site_still_counts_after_a_solve_that_did_not_need_it():

@@ -149,7 +149,8 @@ def test_honest_requests_are_planned_beside_a_hostile_site(attack, seed):
         solve = district.outcome.open_solve
         entries = [sign_request(district, attacker, bool(generator.integers(2)))]
         for site in pending_ms:
-            if solve and district.get_request(site).terms_round == solve.round:
+            is_asked = market.get_request(district.state, site) is not None
+            if is_asked and district.get_request(site).terms_round == solve.round:
                 frozen_ms[site] = district.time_ms
             if generator.random() < 0.02:
                 entries.append(sign_request(district, site))

@@ -50,9 +50,10 @@ def postpone_release(monkeypatch):
 
 
 @pytest.fixture
-def disable_model(monkeypatch):
-    """Each round then needs a slow answer, as in a search that the model does not shorten."""
-    monkeypatch.setattr(slow_exchange, "_fit_model", lambda _: None)
+def apply_model_choice(has_model, monkeypatch):
+    """Without the model each round needs a slow answer, as it does beside several large slow sites."""
+    if not has_model:
+        monkeypatch.setattr(slow_exchange, "_fit_model", lambda _: None)
 
 
 def record_slow_site(district, site):
@@ -104,16 +105,20 @@ def test_slow_site_gets_the_row_and_the_prices_of_a_punctual_one(site, grid_kw, 
     assert duration_ms < 45_000
 
 
-@pytest.mark.usefixtures("postpone_release", "disable_model")
-def test_release_after_the_closing_deadline_still_awaits_a_slow_site():
+@pytest.mark.parametrize(("has_model", "delay_ms"), [(False, 1900), (True, 4500)])
+@pytest.mark.usefixtures("postpone_release", "apply_model_choice")
+def test_release_after_the_closing_deadline_still_awaits_a_slow_site(delay_ms):
     """Nobody can follow the shift of heat, which the paced rounds prove only after the search deadline."""
     loads = create_load(200), create_load(1000, "heat")
     works = create_site("works", *loads, electricity=(300, 0), heat=(1500, 0))
     events = (
-        SiteSlow(sites=("grid",), at_minute=0.5, delay_ms=1900),
+        SiteSlow(sites=("grid",), at_minute=0.5, delay_ms=delay_ms),
         LoadStep(sites=("works",), market="heat", delta_kw=300, at_minute=1),
     )
     district = start_district((create_grid_site(500, 100), works, create_boiler_site(1000)), events)
+    if delay_ms > district.district.genesis.parameters.grace_ms:
+        district.run_until(0.9)
+        record_slow_site(district, 0)
     district.run_until(2.01)
     assert district.solve_ends[2].revisions == (Revision.SHIFT,)
     assert district.time_ms % 60_000 > 20_000
@@ -165,6 +170,34 @@ def test_cold_solve_beside_a_slow_site_certifies_no_wrong_plan_and_trades_at_no_
     assert_same_trades(district, run_cold_solves()[0])
     district.run_until(1)
     assert list_final_failures(district) == []
+
+
+@pytest.mark.parametrize(
+    "delays_ms",
+    [
+        {"grid": 5500, "boiler": 4500, "chp": 4000, "offices": 3000},
+        {"grid": 4000, "boiler": 5500, "chp": 800, "works": 400, "offices": 2500},
+        {"grid": 7000, "boiler": 7000, "chp": 7000, "offices": 7000},
+    ],
+)
+def test_district_gets_a_first_plan_although_no_single_solve_has_enough_slow_answers(delays_ms):
+    events = [SiteSlow(sites=(site,), at_solve=1, at_round=1, delay_ms=ms) for site, ms in delays_ms.items()]
+    district = start_chp_district(events, None)
+    district.run_until(-8)
+    assert district.state.schedule is not None and district.state.schedule.plan.rounds.all()
+    assert {failure.cause for failure in list_final_failures(district)} <= {FailureCause.TIMEOUT}
+
+
+@mark_known_bug("journal/bugs/bug-slow-sites-time-out-every-solve.md")
+def test_first_solve_beside_several_large_slow_sites_is_published():
+    delays_ms = {"grid": 5500, "boiler": 4500, "chp": 4000, "offices": 3000}
+    events = [SiteSlow(sites=(site,), at_solve=1, at_round=1, delay_ms=ms) for site, ms in delays_ms.items()]
+
+    def check_solve(_, transition):
+        if (end := transition.outcome.solve_end) and not end.is_retried:
+            assert end.failure is None
+
+    start_chp_district(events, check_solve).run_until(-14)
 
 
 def run_load_steps(slow_site, delay_ms, step_times_s, awaited_site=None):
@@ -228,9 +261,11 @@ def test_inaccurate_solve_is_repeated_although_its_rounds_were_forced(monkeypatc
     assert district.state.warm_start.overdue_count == 0
 
 
-@pytest.mark.usefixtures("disable_model")
-def test_repeat_of_an_overdue_solve_gives_way_to_drift():
-    district, latencies_s = run_load_steps("grid", 4500, (120, 160), awaited_site=0)
+@pytest.mark.parametrize(("has_model", "step_s"), [(False, 160), (True, 140)])
+@pytest.mark.usefixtures("apply_model_choice")
+def test_repeat_of_an_overdue_solve_gives_way_to_drift(step_s):
+    """With the model, the repeat follows an early plan."""
+    district, latencies_s = run_load_steps("grid", 4500, (120, step_s), awaited_site=0)
     causes = [(end.trigger, end.failure and end.failure.cause) for end in district.solve_ends[2:5]]
     assert causes == [
         (Trigger.DRIFT, None),
@@ -247,10 +282,13 @@ def test_drift_of_a_meter_without_allowance_is_planned_within_a_minute(delay_ms,
     assert max(latencies_s) < 60
 
 
-@pytest.mark.parametrize(("outage_s", "is_taken_in"), [(140, True), (149, False)])
-@pytest.mark.usefixtures("disable_model")
+@pytest.mark.parametrize(
+    ("has_model", "outage_s", "is_taken_in"),
+    [(False, 140, True), (False, 149, False), (True, 130, True), (True, 140, False), (True, 149, False)],
+)
+@pytest.mark.usefixtures("apply_model_choice")
 def test_late_outage_fails_no_solve_that_awaits_a_slow_site(outage_s, is_taken_in):
-    """The CHP fails 18 or 28 s after the drift solve has opened."""
+    """The drift solve opens at 122 s. With the model, it ends after 12 s unless it takes in the outage."""
     events = (
         SiteSlow(sites=("grid",), at_minute=1, delay_ms=4800),
         LoadStep(sites=("works",), market="electricity", delta_kw=120, at_minute=2),
@@ -377,10 +415,7 @@ def test_large_slow_site_is_heard_beside_a_small_one(delay_ms):
     assert_tariff_prices(plans)
 
 
-@pytest.mark.parametrize(
-    "delay_ms",
-    [1500, pytest.param(3000, marks=mark_known_bug("journal/bugs/bug-late-site-gets-unsigned-row.md"))],
-)
+@pytest.mark.parametrize("delay_ms", [1500, 3000, 7000])
 def test_certified_plan_gives_a_small_slow_site_a_row_that_it_has_signed(delay_ms):
     kiosk = create_site("kiosk", create_load(10), electricity=(30, 0))
     _, plans = run_drift_beside_slow_grid([SiteSlow(sites=("kiosk",), at_minute=0, delay_ms=delay_ms)], kiosk)
@@ -389,15 +424,54 @@ def test_certified_plan_gives_a_small_slow_site_a_row_that_it_has_signed(delay_m
     assert all(bid_rounds)
 
 
+def start_full_connection(*events):
+    """Only the flexible site can make up for a step of the works' load."""
+    load = CurtailableLoad(market="electricity", profile=1.0, scale_kw=250, min_fraction=0, cost_per_kwh=0.6)
+    sites = (
+        create_grid_site(380, 100),
+        create_site("works", create_load(200), electricity=(500, 0)),
+        create_site("flexible", load, electricity=(500, 0)),
+    )
+    return start_district(sites, events)
+
+
+def test_scarce_price_cuts_no_fallback_of_a_small_slow_site():
+    """The new last interval of each roll is scarce, and only the kiosk's fallback covers it."""
+    load = CurtailableLoad(market="electricity", profile=1.0, scale_kw=600, min_fraction=0, cost_per_kwh=8)
+    sites = (
+        create_grid_site(380, 100),
+        create_site("works", load, electricity=(1000, 0)),
+        create_site("kiosk", create_load(10), electricity=(30, 0)),
+    )
+    district = start_district(sites, [SiteSlow(sites=("kiosk",), at_minute=1, delay_ms=1500)])
+    district.run_until(31)
+    assert not any(Revision.FALLBACKS in end.revisions for end in district.solve_ends)
+    plan = district.state.schedule.plan
+    assert plan.rounds.all() and (plan.power_w[2, ELECTRICITY] == 10_000).all()
+
+
+@pytest.mark.parametrize("delay_ms", [3000, 7000])
+def test_correction_awaits_the_slow_site_that_alone_can_relieve_the_limit(delay_ms):
+    district = start_full_connection(
+        SiteSlow(sites=("flexible",), at_minute=1, delay_ms=delay_ms),
+        LoadStep(sites=("works",), market="electricity", delta_kw=60, at_minute=2),
+    )
+    district.run_until(1)
+    record_slow_site(district, 2)
+    district.run_until(3)
+    corrections = [end for end in district.solve_ends if end.trigger == Trigger.CORRECTION]
+    assert corrections and corrections[0].failure is None
+    assert list_final_failures(district) == [] and district.state.schedule.plan.rounds.all()
+
+
 @pytest.mark.parametrize(("outage_minute", "delay_ms"), [(2.1, 2500), (2.25, 2500), (2.1, 4100), (2.1, 4500)])
 @pytest.mark.parametrize("is_awaited", [False, True])
 @pytest.mark.parametrize("has_model", [False, True])
+@pytest.mark.usefixtures("apply_model_choice")
 def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(
-    outage_minute, delay_ms, is_awaited, has_model, request
+    outage_minute, delay_ms, is_awaited, has_model
 ):
     """With the model, the solve can end before the outage."""
-    if not has_model:
-        request.getfixturevalue("disable_model")
     battery = Storage(market="electricity", capacity_kwh=400, max_kw=200, initial_kwh=200, efficiency=0.9)
     generator = Generator(market="electricity", max_kw=400, cost_per_kwh=0.15)
     events = (

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from tests.known_bugs import mark_known_bug
 from tests.promises.checker import lines, positions, wire
 from tests.promises.checker.denials import Surcharges
 from tests.promises.checker.signed_entries import SignedEntries
@@ -31,14 +32,16 @@ def run_district(directory, *events):
     return district
 
 
+def run_outage(directory, delay_ms):
+    slow = {"type": "site_slow", "sites": ["flexible"], "delay_ms": delay_ms, "duration_minutes": 3}
+    outage = {"type": "device_outage", "sites": ["plant"], "device_type": "generator"}
+    return run_district(directory, slow | {"at_minute": 13.5}, outage | {"at_minute": 14.5})
+
+
 def run_denial(tmp_path_factory, market):
     """Return the first district whose slow site pays a denial line of `market`."""
     for delay_ms in (1950, 7000, 1500, 3000, 2500, 5000, 11_000):
-        slow = {"type": "site_slow", "sites": ["flexible"], "delay_ms": delay_ms, "duration_minutes": 3}
-        outage = {"type": "device_outage", "sites": ["plant"], "device_type": "generator"}
-        district = run_district(
-            tmp_path_factory.mktemp("trades"), slow | {"at_minute": 13.5}, outage | {"at_minute": 14.5}
-        )
+        district = run_outage(tmp_path_factory.mktemp("trades"), delay_ms)
         if any(lines.get_amount(item.bills[FLEXIBLE], lines.DENIAL, market) for item in district.documents):
             return district
     pytest.fail(f"no delay causes a denial line of market {market}")
@@ -49,14 +52,28 @@ def district(tmp_path_factory):
     return run_denial(tmp_path_factory, None)
 
 
-def test_denial_in_an_interval_that_has_begun(tmp_path_factory):
+@pytest.fixture(scope="module")
+def corrected_district(tmp_path_factory):
+    """A provisional correction has traded an interval that had begun."""
+    return run_denial(tmp_path_factory, 0)
+
+
+@pytest.mark.parametrize(
+    "delay_ms",
+    [7000, pytest.param(3000, marks=mark_known_bug("journal/bugs/bug-honest-slow-site-pays-denial.md"))],
+)
+def test_honest_slow_site_pays_no_denial_surcharge(tmp_path, delay_ms):
+    documents = run_outage(tmp_path, delay_ms).documents
+    assert sum(lines.sum_lines(item.bills[FLEXIBLE], lines.DENIAL) for item in documents) < 10_000
+
+
+def test_denial_in_an_interval_that_has_begun(corrected_district):
     def plant_defect(_, documents):
         for bill in (document.bills[FLEXIBLE] for document in documents):
             bill.lines[:] = [line for line in bill.lines if line[:2] != [lines.DENIAL, 0]]
 
-    district = run_denial(tmp_path_factory, 0)
-    assert district.judge_accounts().violations == {}
-    check_violation(district, plant_defect, "has 0 in line 20 of market 0")
+    assert corrected_district.judge_accounts().violations == {}
+    check_violation(corrected_district, plant_defect, "has 0 in line 20 of market 0")
 
 
 def test_true_trades_pass(district):
@@ -90,17 +107,17 @@ def test_checker_expects_no_surcharge_for_a_plan_that_only_others_deny():
     assert sorted(surcharges) == [(2, PLANT, 250_000, 250_000), (2, FLEXIBLE, 0, 0)]
 
 
-def test_trades_of_provisional_plans_that_would_stand(district, monkeypatch):
+def test_trades_of_provisional_plans_that_would_stand(corrected_district, monkeypatch):
     monkeypatch.setattr(positions, "MAX_PROVISIONAL_INTERVAL_COUNT", 0)
-    check_violation(district, lambda *_: None, "in line 0 of market 0")
+    check_violation(corrected_district, lambda *_: None, "in line 0 of market 0")
 
 
-def test_correction_whose_result_was_later_than_its_bill_assumes(district):
+def test_correction_whose_result_was_later_than_its_bill_assumes(corrected_district):
     def plant_defect(ledger, _):
         *_, solve = (item for item in ledger.solves.values() if item.is_correction and item.is_published)
         ledger.get_header(solve.last_height + 2).time_ms += 10_000
 
-    check_violation(district, plant_defect, "another power than its last binding row")
+    check_violation(corrected_district, plant_defect, "another power than its last binding row")
 
 
 def test_correction_without_a_threat_needs_an_inexact_meter_and_an_earlier_relief(tmp_path, monkeypatch):

@@ -5,7 +5,8 @@
    detached (see `renewals.py`). They pace the search only if it fails, or if their renewals move the prices.
 2. Until a pacing site's first bid, each round repeats its requests.
 3. A solve that would fail while a LAGGING site's vector is stale awaits that site until the balance deadline,
-   unless the detached sites have too little room to prevent that.
+   unless the detached sites have too little room to prevent that. After it, the search goes on until its
+   timeout while the stale LAGGING sites have that room, since nothing shows that no plan exists.
 4. Each site that joins the search disturbs it. So a warm solve admits a first bid only early, in a grace
    period, or from a LAGGING site. An overdue one admits only those of EXPECTED sites. Any other is held,
    and asks for the next solve.
@@ -111,7 +112,9 @@ def await_lagging_sites(solve: Solve, parameters: MarketParameters) -> Solve | N
     tracker = solve.tracker
     if not (tracker.is_detached.any() and _may_begin_pacing(solve, parameters)):
         return None
-    if not (is_needed := find_unsettled_sites(solve) | _find_relieving_sites(solve)).any():
+    if not (
+        is_needed := find_unsettled_sites(solve) | _find_relieving_sites(solve, tracker.is_detached)
+    ).any():
         return None
     return replace(solve, tracker=tracker.start_pacing(is_needed, Stage.SEARCH))
 
@@ -119,7 +122,11 @@ def await_lagging_sites(solve: Solve, parameters: MarketParameters) -> Solve | N
 def defer_failure(solve: Solve, is_proven: bool) -> Solve | None:
     """Apply rule 3. Return None if the solve is to fail."""
     tracker = solve.tracker
-    if (is_relieving := _find_relieving_sites(solve)).any() and solve.stage <= Stage.BALANCE:
+    if solve.stage == Stage.FINAL:
+        is_stale = tracker.find_sites(SiteState.LAGGING) & find_held_sites(solve)
+        if _find_relieving_sites(solve, is_stale).any():
+            return solve
+    elif (is_relieving := _find_relieving_sites(solve, tracker.is_detached)).any():
         return replace(solve, tracker=tracker.start_pacing(is_relieving, Stage.BALANCE))
     # A pacing site's answers to the smallest steps are still to come.
     if not is_proven and (tracker.find_sites(SiteState.LAGGING) & tracker.is_pacing).any():
@@ -145,12 +152,12 @@ def pace_large_sites(full: Solve, is_counted: Mask, parameters: MarketParameters
     return full.tracker.start_pacing(is_needed, Stage.BALANCE) if is_needed.any() else None
 
 
-def _find_relieving_sites(solve: Solve) -> Mask:
-    """Return the detached sites with room against a failing search's excess, if it could suffice."""
+def _find_relieving_sites(solve: Solve, is_candidate: Mask) -> Mask:
+    """Return the candidates with room against a failing search's excess, if it could suffice."""
     search, is_relieving = solve.search, np.zeros(solve.site_count, np.bool_)
     if (signs := search.failing_signs) is None:
         return is_relieving
-    rows = np.flatnonzero(solve.tracker.is_detached[search.sites])
+    rows = np.flatnonzero(is_candidate[search.sites])
     sites, site_signs = search.sites[rows], search.exchange.zones.spread_signs(signs, rows)
     bounds_w, power_w = solve.bids.bounds_w[sites], search.answers.power_w[rows]
     room_w = np.where(site_signs > 0, bounds_w[..., :1] + power_w, bounds_w[..., 1:] - power_w).clip(0)

@@ -37,12 +37,8 @@ from gridquorum.market.solve.price_limits import lacks_proof, raise_prices
 from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
 from gridquorum.market.solve.releases import has_prior_release, may_publish, plan_release
 from gridquorum.market.solve.relief_prices import record_first_values
-from gridquorum.market.solve.renewals import (
-    MEASUREMENT_SPACING_MS,
-    UNMEASURED_LATENCY_MS,
-    list_latencies,
-    start_detached_sites,
-)
+from gridquorum.market.solve.renewals import list_latencies, start_detached_sites
+from gridquorum.market.solve.repeats import resume_after_timeout
 from gridquorum.market.solve.revisions import (
     defer_late_task,
     revise_solve,
@@ -74,9 +70,10 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         timeout_ms = min(timeout_ms, INTERVAL_MS - block.time_ms % INTERVAL_MS)
         budget = Budget.create(block.time_ms, timeout_ms, trigger_ms, is_urgent=True)
         # Margins that the plan in force could not keep would only cost a release.
-        return _open_solve(
-            state, block, Task(*terms, budget, None, state.margin_cuts, request.correction, staging=staging)
-        )
+        task = Task(*terms, budget, None, state.margin_cuts, request.correction, staging=staging)
+        # A grid connection's offer answers for it at once.
+        slow_sites = tuple(site for site in state.slow_sites if site not in state.roster.topology.grid_sites)
+        return _open_solve(state, block, task, (), slow_sites)
     if is_cold := state.warm_start is None:
         timeout_ms *= 1 + len(state.roster.sites) // SITES_PER_COLD_TIMEOUT
     is_repeat = request.trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested
@@ -84,7 +81,7 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
     task = replace(task, awaited_sites=_list_awaited_sites(state, block.time_ms, is_repeat), staging=staging)
     task = replace(task, follows_failed_correction=has_failed_correction(state))
     if is_repeat:
-        state, task = _await_unmeasured_sites(state, _resume_task(state, block, task), block.time_ms)
+        task = _resume_task(state, block, task)
     else:
         task = replace(task, search=state.repeat.get_accurate_search())
     if state.is_solve_requested or state.deferred_requests.priority is not None:
@@ -223,7 +220,10 @@ def _handle_failure(state: State, solve: Solve, failure: SolveFailure, block: Bl
     # The solve had only part of its timeout for the requests that it took in.
     if failure.cause != FailureCause.INFEASIBLE and task.senders:
         state = replace(state, is_solve_requested=True)
-    if failure.cause in (FailureCause.TIMEOUT, FailureCause.ERROR) or task.correction is not None:
+    if failure.cause == FailureCause.TIMEOUT:
+        repeat, is_repeat_due = resume_after_timeout(solve, state.repeat)
+        return replace(state, repeat=repeat, is_repeat_due=state.is_repeat_due or is_repeat_due)
+    if failure.cause == FailureCause.ERROR or task.correction is not None:
         return state
     return charge_failure(state, solve, failure)
 
@@ -237,10 +237,10 @@ def _record_attendance(state: State, solve: Solve) -> State:
         state = replace(state, is_site_expected=tracker.heard_rounds > 0, missing_sites=missing_sites)
     if state.roster.parameters.min_round_count:
         return state
-    if solve.correction is None:
-        state = replace(state, slow_sites=tracker.list_slow_sites())
-    latencies_ms = list_latencies(solve, state.membership.declarations, state.roster.parameters)
-    return replace(state, site_latencies_ms=latencies_ms)
+    slow_sites = set(tracker.list_slow_sites())
+    if solve.correction is not None:
+        slow_sites |= set(state.slow_sites).intersection(state.roster.topology.grid_sites)
+    return replace(state, slow_sites=tuple(sorted(slow_sites)), site_latencies_ms=list_latencies(tracker))
 
 
 def _list_awaited_sites(state: State, time_ms: int, is_repeat: bool) -> tuple[int, ...]:
@@ -250,22 +250,9 @@ def _list_awaited_sites(state: State, time_ms: int, is_repeat: bool) -> tuple[in
     return tuple(
         site
         for site, missing in state.missing_sites.items()
-        if site in deniers
-        and missing.next_wait_ms <= time_ms
-        and (is_repeat or standings[site].has_recent_request(time_ms, timeout_ms))
+        if missing.next_wait_ms <= time_ms
+        and ((is_repeat and site in deniers) or standings[site].has_recent_request(time_ms, timeout_ms))
     )
-
-
-def _await_unmeasured_sites(state: State, task: Task, time_ms: int) -> tuple[State, Task]:
-    """A repeat may give way before its wait has been in vain, so that wait counts from its start."""
-    latencies_ms, missing_sites = dict(state.site_latencies_ms), dict(state.missing_sites)
-    sites = [site for site, latency_ms in latencies_ms.items() if latency_ms == UNMEASURED_LATENCY_MS]
-    for site in sites:
-        del latencies_ms[site]
-        if site in missing_sites and site not in task.awaited_sites:
-            missing_sites[site] = replace(missing_sites[site], next_wait_ms=time_ms + MEASUREMENT_SPACING_MS)
-    state = replace(state, site_latencies_ms=latencies_ms, missing_sites=missing_sites)
-    return state, replace(task, awaited_sites=tuple(sorted({*task.awaited_sites, *sites})))
 
 
 def _resume_task(state: State, block: BlockInput, task: Task) -> Task:
@@ -298,9 +285,7 @@ def _open_solve(
         if pacing_sites:
             tracker = tracker.start_pacing(np.isin(np.arange(solve.site_count), pacing_sites), paced_stage)
         solve = replace(solve, tracker=tracker)
-        # A site that only asks for solves must not delay an urgent one.
-        is_counted = tracker.is_detached & (tracker.latencies_ms < UNMEASURED_LATENCY_MS)
-        tracker = pace_large_sites(solve, is_counted, state.roster.parameters) or tracker
+        tracker = pace_large_sites(solve, tracker.is_detached, state.roster.parameters) or tracker
         solve = start_detached_sites(replace(solve, tracker=tracker))
     return replace(state, solve=solve, solve_count=solve.number)
 

@@ -8,8 +8,9 @@
    is not tiny, rule 1 tests it against the prices before its first denial. It denies at any prices in a
    correction, and if it has bid in the solve of that denial or since.
 4. A grid connection's offer counts as its answer in a correction, and once a solve has awaited its agent.
-5. A repeat awaits the missing deniers, and any other solve those that have just asked for one. After a wait
-   in vain, no solve awaits that site for WAIT_SPACING_MS.
+5. A repeat awaits the missing deniers. Any solve but a correction awaits the missing sites that have just
+   asked for one, since they are running and may be slow. After a wait in vain, no solve awaits that site for
+   WAIT_SPACING_MS.
 """
 
 from typing import Final
@@ -55,7 +56,10 @@ def list_deniers(solve: Solve) -> tuple[int, ...]:
 def update_missing_sites(solve: Solve) -> dict[int, MissingSite]:
     """Apply rules 2 and 5 to the ended `solve`."""
     new, missing_sites = MissingSite(solve.time_ms + MAX_PROVISIONAL_INTERVAL_COUNT * INTERVAL_MS), {}
-    for site in _select_widest(solve, solve.is_awaited & find_silent_sites(solve)):
+    is_missing, is_running = solve.is_awaited & find_silent_sites(solve), solve.tracker.is_present
+    is_running[[site for site in solve.missing_sites if not solve.may_await(site)]] = True
+    # Wider sites that are down must not displace one that rule 5 is to await.
+    for site in sorted({*_select_widest(solve, is_missing), *_select_widest(solve, is_missing & is_running)}):
         missing = solve.missing_sites.get(site, new)
         if solve.tracker.heard_rounds[site]:
             missing = replace(missing, end_ms=new.end_ms)

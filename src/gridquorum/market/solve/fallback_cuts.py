@@ -18,6 +18,7 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.attendance import find_held_sites
 from gridquorum.market.solve.failures import find_failing_excesses
+from gridquorum.market.solve.site_tracker import SiteState
 from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.protocol.outcome import Revision
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, Int64Array
@@ -104,8 +105,9 @@ def apply_fallback_cuts(task: Task, held_w: Int64Array) -> None:
 
 
 def _find_eligible_sites(solve: Solve) -> Mask:
-    """Return by site and market whether its vector can be cut."""
-    is_eligible = np.repeat(find_held_sites(solve)[:, None], MARKET_COUNT, 1)
+    """Return by site and market whether its vector can be cut. A LAGGING site answers, and signs its row."""
+    is_silent = find_held_sites(solve) & ~solve.tracker.find_sites(SiteState.LAGGING)
+    is_eligible = np.repeat(is_silent[:, None], MARKET_COUNT, 1)
     is_eligible[solve.is_at_offer, ELECTRICITY] = False
     return is_eligible
 

@@ -78,7 +78,7 @@ def check_search(search: Search, observation: Observation) -> Search:
     is_optimal, outdated_ranks = _check_detached_bids(search, tolerances, regrets)
     blocking_sites = tuple(
         site
-        for site in round_input.renewable_sites
+        for site in round_input.detached_sites
         if site in outdated_ranks or not round_input.answered_rounds[site]
     )
     evaluation = replace(evaluation, outdated_ranks=outdated_ranks, blocking_sites=blocking_sites)

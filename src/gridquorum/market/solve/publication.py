@@ -19,7 +19,6 @@ from gridquorum.market.solve.feeder_reversals import attribute_imbalance
 from gridquorum.market.solve.plan_checks import check_plan
 from gridquorum.market.solve.price_limits import lower_shortage_prices
 from gridquorum.market.solve.relief_prices import limit_relief_prices
-from gridquorum.market.solve.renewals import lacks_slow_answers
 from gridquorum.market.solve.repeats import create_repeat, is_repeat_due
 from gridquorum.market.solve.schedule_document import compute_held_vectors, publish_plan
 from gridquorum.market.solve.solve import Solve
@@ -80,13 +79,12 @@ def charge_failure(state: State, solve: Solve, failure: SolveFailure) -> State:
 
 def _record_search(state: State, solve: Solve, warm_start: WarmStart, deniers: tuple[int, ...]) -> State:
     """Keep what later solves start from."""
-    is_due = is_repeat_due(solve, state.repeat, warm_start.overdue_count, deniers)
     return replace(
         state,
         warm_start=warm_start,
         margin_cuts=solve.task.margin_cuts,
         is_ramp_relaxed=Revision.RAMPS in solve.task.revisions,
-        is_repeat_due=is_due or lacks_slow_answers(solve, state.site_latencies_ms, deniers),
+        is_repeat_due=is_repeat_due(solve, state.repeat, warm_start.overdue_count, deniers),
         repeat=create_repeat(solve, state.repeat),
     )
 

@@ -10,9 +10,8 @@ any other. The site is awaited only while that bid is *outdated* (see `certifica
    to that is nearly optimal. Rounds await only the blocking sites.
 3. A site whose renewal has left much of its regret moves the prices itself. It needs the whole exchange, and
    becomes pacing (see `attendance.py`).
-4. Only a repeat or a first solve is blocked by a site that takes longer than a grace period. Any other solve
-   publishes at once, with that site's outdated bid as a denier, or without a bid as for a HELD site. A repeat
-   then follows even a certified plan, so that the site gets a row which it has signed.
+4. A site blocks in every solve, until it has not answered for RETURN_TIMEOUT_MS. It would otherwise get a row
+   that it has not signed, or pay as a denier for a bid that nobody let it renew.
 5. A solve begins with the detached sites of the last one, until they answer quickly or have timed out.
 6. Rule 1 also applies in closing to any late site, until it has answered its last push. Each of the pushes
    that are under way would otherwise undo the one before it, since all start from the same bid.
@@ -21,40 +20,23 @@ any other. The site is awaited only while that bid is *outdated* (see `certifica
 journal/waiting-for-sites.md has the evidence for the constants.
 """
 
-from collections.abc import Collection, Sequence
 from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask, find_rows, replace_rows
-from gridquorum.market.exchange.certificate import find_wide_sites
 from gridquorum.market.exchange.renewal_steps import compute_renewal_steps, move_references
 from gridquorum.market.exchange.update import Requests
-from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.solve.budget import Stage
 from gridquorum.market.solve.search_state import Phase, Search
-from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS, SiteState
+from gridquorum.market.solve.site_tracker import SiteState, SiteTracker
 from gridquorum.market.solve.solve import Solve
-from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import StepBits
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import Int64Array
 
 # A site becomes pacing unless each renewal divides the rank of its regret by this.
 MIN_PROGRESS_FACTOR: Final = 2
-# Of a site that has only asked for solves. No bid is accepted so late.
-UNMEASURED_LATENCY_MS: Final = INTERVAL_MS
-# Between the starts of two repeats that await such a site.
-MEASUREMENT_SPACING_MS: Final = 6 * RETURN_TIMEOUT_MS
-
-
-def find_renewable_sites(solve: Solve, parameters: MarketParameters) -> Mask:
-    """Return the detached sites that may block the search: rule 4."""
-    tracker = solve.tracker
-    if solve.task.is_repeat or solve.is_cold or not tracker.is_detached.any():
-        return tracker.is_detached
-    is_due = (tracker.measure_waits() <= parameters.grace_ms) | solve.is_in_grace
-    return np.asarray(tracker.is_detached & is_due & (tracker.latencies_ms <= parameters.grace_ms))
 
 
 def find_unsettled_sites(solve: Solve) -> Mask:
@@ -100,12 +82,6 @@ def renew_requests(solve: Solve, opened: Search) -> Solve:
     return replace(solve.replace_search(opened), tracker=tracker)
 
 
-def lacks_slow_answers(solve: Solve, slow_sites: Collection[int], deniers: Collection[int]) -> bool:
-    """Whether rule 4 demands a repeat of the published `solve`."""
-    rounds = solve.bids.answered_rounds
-    return not solve.task.is_repeat and any(site in deniers or not rounds[site] for site in slow_sites)
-
-
 def is_awaited_in_vain(solve: Solve, site: int) -> bool:
     """Whether the ended `solve` has waited for the silent `site` until its timeout."""
     tracker = solve.tracker
@@ -116,25 +92,13 @@ def is_awaited_in_vain(solve: Solve, site: int) -> bool:
     return bool(was_awaited and not tracker.is_detached[site])
 
 
-def list_latencies(
-    solve: Solve, standings: Sequence[SiteDeclarations], parameters: MarketParameters
-) -> dict[int, int]:
-    """Apply rule 5 to the ended `solve`. Return the latencies in ms by site."""
-    tracker, start_ms = solve.tracker, solve.task.budget.start_ms
+def list_latencies(tracker: SiteTracker) -> dict[int, int]:
+    """Apply rule 5 to the tracker of an ended solve. Return the latencies in ms by site."""
     latencies_ms = np.maximum(tracker.latencies_ms, tracker.measure_waits())
     is_small = tracker.find_sites(SiteState.LAGGING) & (
         tracker.is_detached | (tracker.paced_stage == Stage.SEARCH)
     )
-    by_site = {site: int(latencies_ms[site]) for site in np.flatnonzero(is_small).tolist()}
-    # A site that asks for a solve and is not heard in it is running, and may be slow.
-    is_unheard = tracker.find_sites(SiteState.HELD) & (tracker.heard_rounds == 0)
-    # The solve that a wide one asks for is urgent, and awaits it if it is a denier.
-    is_narrow = (solve.bids.max_width_w > 0) & ~find_wide_sites(solve.bids.bounds_w.sum(2)).any(1)
-    for site in np.flatnonzero(is_unheard & is_narrow).tolist():
-        has_asked = standings[site].has_recent_request(start_ms, parameters.solve_timeout_ms)
-        if has_asked and solve.may_await(site) and not is_awaited_in_vain(solve, site):
-            by_site[site] = UNMEASURED_LATENCY_MS
-    return dict(sorted(by_site.items()))
+    return {site: int(latencies_ms[site]) for site in np.flatnonzero(is_small).tolist()}
 
 
 def _create_mask(solve: Solve, sites: tuple[int, ...]) -> Mask:

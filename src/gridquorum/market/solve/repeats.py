@@ -6,16 +6,20 @@
    or restarting. An agent that returns later asks for a solve.
 3. Any other solve starts from an unfinished search that is near its optimum, also from that of a repeat which
    has given way. The published rows and prices are further from it, since balancing has moved them.
+4. A search that slow sites have paced until its timeout has had only a few steps, and would time out again
+   from the same start. So the next solve resumes it whatever its gap, and rule 1 applies to it too.
 
 journal/repeats.md has the evidence for the constants.
 """
 
 from typing import Annotated, Final
 
+import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.exchange.update import WarmStart
+from gridquorum.market.solve.commitment import EXTREME_PRICE_DIVISOR
 from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.search_state import Phase
 from gridquorum.market.solve.slow_exchange import EARLY_PLAN_GAP_PERCENT
@@ -42,10 +46,12 @@ class Repeat(Record, frozen=True):
     # The least one of the overdue solves in a row so far, and whether the last of them has made progress.
     min_gap_percent: int | None = None
     has_progressed: bool = False
+    # Whether `search` is that of a solve which has timed out.
+    has_timed_out: bool = False
 
     def get_accurate_search(self) -> WarmStart | None:
-        """Apply rule 3. Another solve has other terms, to which its steps must adapt undamped."""
-        if self.search is None or self.gap_percent > EARLY_PLAN_GAP_PERCENT:
+        """Apply rules 3 and 4. Another solve has other terms, to which its steps must adapt undamped."""
+        if self.search is None or (self.gap_percent > EARLY_PLAN_GAP_PERCENT and not self.has_timed_out):
             return None
         return replace(self.search, step_count=0)
 
@@ -81,6 +87,18 @@ def create_repeat(solve: Solve, last: Repeat) -> Repeat:
     extensions_w = (solve.postponed_task or solve.task).range_extensions_w
     allowed_w = sum(extensions_w[len(solve.task.range_extensions_w) :], solve.bids.limits.allowed_w)
     return replace(repeat, range_extensions_w=extensions_w, min_allowed_w=allowed_w)
+
+
+def resume_after_timeout(solve: Solve, last: Repeat) -> tuple[Repeat, bool]:
+    """Apply rule 4 to the timed-out `solve`. Return what the next one takes over, and if a repeat is due."""
+    search = solve.unfinished_search
+    if solve.tracker.paced_stage is None or search is None or solve.correction is not None:
+        return last, False
+    # Such prices come from a constraint that is in the way, and are further from the optimum than any start.
+    is_diverging = EXTREME_PRICE_DIVISOR * np.abs(search.prices).max() > solve.exchange.max_price
+    if is_diverging or not is_repeat_due(solve, last, 1, ()):
+        return Repeat(), False
+    return replace(create_repeat(solve, last), has_timed_out=True), True
 
 
 def record_progress(repeat: Repeat, superseded: Solve) -> Repeat:

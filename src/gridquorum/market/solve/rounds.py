@@ -22,7 +22,7 @@ from gridquorum.market.solve.attendance import (
     find_held_sites,
 )
 from gridquorum.market.solve.overdue_prices import limit_overdue_prices
-from gridquorum.market.solve.renewals import find_renewable_sites, renew_requests
+from gridquorum.market.solve.renewals import renew_requests
 from gridquorum.market.solve.search import evaluate_round, open_round, reopen_search, save_search
 from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Phase, RoundInput, Search, Verdict
 from gridquorum.market.solve.slow_exchange import (
@@ -105,7 +105,6 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
     is_held = find_held_sites(solve) & ~is_at_offer
     has_stopped = is_held & solve.has_stopped
     is_detached = (is_held & tracker.is_detached) | has_stopped
-    is_renewable = (is_detached & find_renewable_sites(solve, parameters)) | has_stopped
     round_input = RoundInput(
         round=solve.round,
         answered_rounds=np.where(is_at_offer, solve.round, bids.answered_rounds),
@@ -123,7 +122,6 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
         grid_offer=solve.grid_offer,
         is_correction=solve.correction is not None,
         detached_sites=tuple(np.flatnonzero(is_detached).tolist()),
-        renewable_sites=tuple(np.flatnonzero(is_renewable).tolist()),
     )
     return describe_slow_sites(solve, round_input)
 

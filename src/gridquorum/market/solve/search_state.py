@@ -58,8 +58,6 @@ class RoundInput(Struct, frozen=True):
     history: AnswerHistory
     # The held sites whose last bids stand, and count in the certificate; see `renewals.py`.
     detached_sites: tuple[int, ...] = ()
-    # Those that the search awaits while they have no bid, or an outdated one.
-    renewable_sites: tuple[int, ...] = ()
     # By silent site whose row is older than the first prices: the prices that it last suited.
     denier_prices: dict[int, Int64Array] = field(default_factory=dict)
     grid_offer: GridOffer | None = None

@@ -20,8 +20,8 @@
    long enough to change a relay and to remove a censor, so a leader cannot choose who is held. Only a new
    leader makes a HELD site EXPECTED again, if that site has bid in this solve or the last.
 3. A site is LAGGING once a bid of it is over MAX_STALE_ROUND_COUNT rounds late. That ends when it answers a
-   round in half of its latency, or when it has not been heard for LATE_BID_TIMEOUT_MS. It also ends with a
-   detached site's first bid, if that has taken no longer than a few rounds.
+   round in half of its latency, or when it has not been heard for twice that, within LATE_BID_TIMEOUT_MS and
+   RETURN_TIMEOUT_MS. It also ends with a detached site's first bid, if that has taken only a few rounds.
 4. An agent that stalls answers the newest round at once, so rule 3 misses it. A site *has stalled* once it
    returns from silence. It is then LAGGING whenever it has missed MAX_UNPACED_ROUND_COUNT rounds.
 5. A LAGGING site is *pacing* or *detached*. A *paced* round awaits only the pacing sites, so it lasts until
@@ -201,7 +201,7 @@ class SiteTracker(Struct, frozen=True, dict=True):
 
     def find_first_open_round(self, time_ms: int) -> int:
         """Bids for the rounds from this one on count, however many rounds have closed since."""
-        timeout_ms = RETURN_TIMEOUT_MS if self.is_detached.any() else LATE_BID_TIMEOUT_MS
+        timeout_ms = RETURN_TIMEOUT_MS if self.find_sites(SiteState.LAGGING).any() else LATE_BID_TIMEOUT_MS
         return 1 + bisect_left(self.start_times_ms, time_ms - timeout_ms)
 
     def list_slow_sites(self) -> tuple[int, ...]:
@@ -411,7 +411,8 @@ def _update_sites(
             punctual_rounds[site] = number
         if has_answered:
             # A bid for an earlier request does not shorten the time for a renewal.
-            timeouts_ms[site] = max(timeouts_ms[site] * is_detached[site], time_ms + LATE_BID_TIMEOUT_MS)
+            wait_ms = min(max(2 * elapsed_ms[site], LATE_BID_TIMEOUT_MS), RETURN_TIMEOUT_MS)
+            timeouts_ms[site] = max(timeouts_ms[site] * is_detached[site], time_ms + wait_ms)
 
         was_lagging = states[site] == _LAGGING
         is_late = has_answered and number - heard_rounds[site] > MAX_STALE_ROUND_COUNT

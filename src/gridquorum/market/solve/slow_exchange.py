@@ -34,6 +34,7 @@ from gridquorum.market.solve.site_tracker import (
     LATE_BID_TIMEOUT_MS,
     MAX_STALE_ROUND_COUNT,
     MIN_LATENCY_MS,
+    RETURN_TIMEOUT_MS,
     SiteState,
 )
 from gridquorum.market.solve.slow_state import SlowExchange, SlowMode
@@ -263,6 +264,7 @@ def _is_early_plan_due(solve: Solve) -> bool:
         and search.gap_percent <= EARLY_PLAN_GAP_PERCENT
         and _may_stand(search)
         and solve.may_end
+        and bool(solve.bids.answered_rounds[solve.tracker.is_detached].all())
         and not solve.bids.is_relaxed.any()
     )
 
@@ -321,7 +323,8 @@ def _skip_sites(solve: Solve, sites: Int64Array) -> Solve:
         solve.tracker.timeouts_ms.copy(),
         sites[solve.tracker.states[sites] == SiteState.LAGGING],
     )
-    timeouts_ms[lagging_sites] = np.maximum(timeouts_ms[lagging_sites], solve.time_ms + LATE_BID_TIMEOUT_MS)
+    waits_ms = (2 * solve.tracker.latencies_ms[lagging_sites]).clip(LATE_BID_TIMEOUT_MS, RETURN_TIMEOUT_MS)
+    timeouts_ms[lagging_sites] = np.maximum(timeouts_ms[lagging_sites], solve.time_ms + waits_ms)
     tracker = replace(solve.tracker, timeouts_ms=timeouts_ms)
     return replace(solve, tracker=tracker.skip_others(np.delete(np.arange(solve.site_count), sites)))
 

@@ -12,7 +12,12 @@ def migrate_state_fields(old: layout_4.State) -> Fields:
         "schedule": old.schedule and copy_record(old.schedule, Schedule),
         # The accuracy of its search is unknown.
         "repeat": copy_record(
-            old.repeat, Repeat, gap_percent=MAX_GAP_PERCENT, min_gap_percent=None, has_progressed=False
+            old.repeat,
+            Repeat,
+            gap_percent=MAX_GAP_PERCENT,
+            min_gap_percent=None,
+            has_progressed=False,
+            has_timed_out=False,
         ),
         "site_latencies_ms": {},
         "missing_sites": {

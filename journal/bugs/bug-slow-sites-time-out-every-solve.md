@@ -1,0 +1,25 @@
+# Beside several large slow sites, every solve failed
+
+**Found by:** The reviewer of the changes for slow sites, a model, with the differential and delays in simulated time. Feasible solves failed in 4 of 14 stressed districts.
+
+**Symptom:** Two of the four [cut a late site's fallback](bug-late-site-gets-unsigned-row.md). In the other two, 8 of 21 and 8 of 12 sites were up to 5.6 s late, and no solve was ever published.
+A district of five real agents showed the same in five of six mixes of delays. Some of those solves were called infeasible, and refused bids.
+
+**Causes:**
+
+1. Such a solve has three to six steps, and a first one needs dozens. Each timeout discarded the search, so the next solve failed in the same way.
+2. After the balance deadline, stale lagging sites count as held. The quick rounds then drove the price to its maximum, and the other sites' bids "proved" that no plan exists.
+3. A pacing site timed out 5 s after each bid, even if its answers were known to take longer.
+
+**Fix:** The next solve resumes a paced search that has timed out, and a repeat follows while that makes progress. A search at a quarter of the price limit is not resumed, since a constraint is in its way.
+A search whose stale lagging sites have the room to balance it has no verdict. A lagging site's timeout is twice its latency, from 5 to 10 s.
+
+All six mixes, with up to 9 s of delay, now get a first plan within seven minutes. The two stressed districts get one after 1 and 11 timeouts.
+
+**What failed:** Balancing around the standing bids of several large sites, as around one, without modelled rounds. Of 39 stressed districts, five then had a feasible solve time out, against two: the attempt uses the time in which the slow sites could have moved.
+
+**Still open:** A single solve can time out, since 60 s allow only ten answers of 6 s. That also happens if plant fails beside two large sites that take 0.9 s. In that trace the solve gave up its margins, a fallback and two shifts in turn, and each release began again from the last plan and took up to 14 s to reach the price limit. The next solve was published.
+
+**Cost:** A district whose solves time out keeps solving while its duality gap falls.
+
+**Tests:** `test_district_gets_a_first_plan_although_no_single_solve_has_enough_slow_answers` in `tests/market/test_slow_sites.py`. `test_first_solve_beside_several_large_slow_sites_is_published` is expected to fail.
