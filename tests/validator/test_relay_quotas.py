@@ -178,6 +178,21 @@ def test_forwarding_a_pending_bid_again_and_again_does_not_use_up_its_signers_qu
     assert driver.submit(Bid(0, 1, 2, bytes(768)), create_key("bid", 0))
 
 
+def test_late_site_gets_one_bid_of_each_open_round_through_while_no_round_closes():
+    driver, site, bids = RelayDriver(), 1, []
+    district = driver.district
+    district.open_solve()
+    for _ in range(3 * key_quotas.BID_BURST):
+        entries = district.create_bids()
+        bids.append(entries.pop(site))
+        district.commit(entries)
+    key = create_key("bid", site)
+    assert all(driver.forward(bid, key) for bid in bids)
+    last = bids[-1].payload
+    assert not driver.submit(Bid(site, last.solve, last.round, bytes(768)), key)
+    assert not driver.submit(Bid(site, last.solve, last.round + 2, bytes(768)), key)
+
+
 def create_evidence(district):
     committee, key = district.state.roster.committee, create_key("vote", 0)
     statements = (Statement(VoteKind.NOTARIZE, 0, 1, bytes([value]) * 32) for value in (1, 2))

@@ -46,6 +46,8 @@ class KeyQuotas:
             for entry_class, burst in bursts.items()
         }
         self._round_count = self._ledger_time_ms = 0
+        # By bidding key: the solve and round of its latest bid beyond the quota.
+        self._late_rounds: dict[PublicKey, tuple[int, int]] = {}
 
     def has_credit(
         self, key: PublicKey, entry: Entry, entry_class: EntryClass, is_own_bid: bool, now_ms: float
@@ -56,6 +58,16 @@ class KeyQuotas:
             return self._bids[key, is_own_bid].get_level(round_count) >= 1
         # The mean of two clocks: the ledger's stands during a halt, and runs ahead in a simulation.
         return self._sizes[entry_class][key].get_level((now_ms + self._ledger_time_ms) / 2000) > 0
+
+    def try_exempt_bid(self, key: PublicKey, bid: Bid) -> bool:
+        """Allow one pending `bid` of the bidding `key` for each round, in their order, beyond its quota.
+
+        A late site has a bid under way for each quick round. They arrive while the rounds wait for the last.
+        """
+        is_new = (bid.solve, bid.round) > self._late_rounds.get(key, (0, 0))
+        if is_new:
+            self._late_rounds[key] = bid.solve, bid.round
+        return is_new
 
     def charge_entry(self, key: PublicKey, entry: Entry, entry_class: EntryClass, is_own_bid: bool) -> None:
         if isinstance(entry.payload, Bid):
@@ -70,6 +82,7 @@ class KeyQuotas:
     def retain_keys(self, is_retained: Callable[[PublicKey], bool]) -> None:
         for item in [item for item in self._bids if not is_retained(item[0])]:
             del self._bids[item]
+        self._late_rounds = {key: item for key, item in self._late_rounds.items() if is_retained(key)}
         for buckets in self._sizes.values():
             for key in [key for key in buckets if not is_retained(key)]:
                 del buckets[key]

@@ -164,12 +164,16 @@ class Relay:
         if entry_class is EntryClass.READING and self._reading_order.is_blocked(entry, state, now_ms):
             return False
         has_credit = self._quotas.has_credit(key, entry, entry_class, is_own_bid, now_ms)
-        is_queued = has_credit and queue.try_push(item, tick)
+        is_exempt = False
+        if not has_credit and isinstance(bid, Bid) and is_own_bid and market.is_pending(state, entry):
+            is_exempt = self._quotas.try_exempt_bid(key, bid)
+        is_queued = (has_credit or is_exempt) and queue.try_push(item, tick)
         if entry_class is EntryClass.READING:
             self._reading_order.record_attempt(entry, is_queued, now_ms)
         if not is_queued:
             return False
-        self._quotas.charge_entry(key, entry, entry_class, is_own_bid)
+        if has_credit:
+            self._quotas.charge_entry(key, entry, entry_class, is_own_bid)
         if entry_class is EntryClass.READING:
             self._costs.record_reading(entry, state)
         if isinstance(bid, Bid):
