@@ -5,8 +5,9 @@
    detached (see `renewals.py`). They pace the search only if it fails, or if their renewals move the prices.
 2. Until a pacing site's first bid, each round repeats its requests.
 3. A solve that would fail while a LAGGING site's vector is stale awaits that site until the balance deadline,
-   unless the detached sites have too little room to prevent that. After it, the search goes on until its
-   timeout while the stale LAGGING sites have that room, since nothing shows that no plan exists.
+   unless the detached sites have too little room to prevent that. An overdue search then takes full steps
+   again, and one for each answer. After that deadline, it goes on until its timeout while the stale
+   LAGGING sites have that room, since nothing shows that no plan exists.
 4. Each site that joins the search disturbs it. So a warm solve admits a first bid only early, in a grace
    period, or from a LAGGING site. An overdue one admits only those of EXPECTED sites. Any other is held,
    and asks for the next solve.
@@ -30,6 +31,7 @@ from gridquorum.market.membership.roster import Roster
 from gridquorum.market.solve.admission import Admission
 from gridquorum.market.solve.budget import Budget, Stage
 from gridquorum.market.solve.renewals import find_unsettled_sites, start_detached_sites
+from gridquorum.market.solve.search import reopen_search
 from gridquorum.market.solve.search_state import Phase
 from gridquorum.market.solve.site_tracker import (
     CONNECTING_GRACE_FACTOR,
@@ -126,6 +128,10 @@ def defer_failure(solve: Solve, is_proven: bool) -> Solve | None:
         is_stale = tracker.find_sites(SiteState.LAGGING) & find_held_sites(solve)
         if _find_relieving_sites(solve, is_stale).any():
             return solve
+    elif (is_relieving := _find_relieving_sites(solve, _find_outrun_sites(solve, is_proven))).any():
+        # The steps have shrunk in rounds that these sites did not answer.
+        tracker = replace(tracker.start_pacing(is_relieving, Stage.BALANCE), needs_each_answer=True)
+        return replace(solve, tracker=tracker).replace_search(reopen_search(solve.search))
     elif (is_relieving := _find_relieving_sites(solve, tracker.is_detached)).any():
         return replace(solve, tracker=tracker.start_pacing(is_relieving, Stage.BALANCE))
     # A pacing site's answers to the smallest steps are still to come.
@@ -150,6 +156,14 @@ def pace_large_sites(full: Solve, is_counted: Mask, parameters: MarketParameters
         # Its offer would otherwise answer for it.
         is_needed[offer.site] |= is_counted[offer.site]
     return full.tracker.start_pacing(is_needed, Stage.BALANCE) if is_needed.any() else None
+
+
+def _find_outrun_sites(solve: Solve, is_proven: bool) -> Mask:
+    """Return the LAGGING sites that an overdue search has not awaited, unless its proof covers their bids."""
+    tracker = solve.tracker
+    is_outrun = solve.search.phase == Phase.BALANCING and not tracker.needs_each_answer
+    is_unproved = find_held_sites(solve) | (not is_proven)
+    return np.asarray(tracker.find_sites(SiteState.LAGGING) & is_unproved & is_outrun)
 
 
 def _find_relieving_sites(solve: Solve, is_candidate: Mask) -> Mask:

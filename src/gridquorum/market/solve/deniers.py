@@ -4,9 +4,9 @@
    run out, so does one that has set the pace, a wide one that is late, and one that contradicts itself.
 2. A site that falls silent is *missing* until it bids again, or for as long as a trade can stay provisional.
    It counts for rule 1 meanwhile.
-3. The prices of a provisional plan say nothing about a denier's costs. So while it is missing, has no bid and
-   is not tiny, rule 1 tests it against the prices before its first denial. It denies at any prices in a
-   correction, and if it has bid in the solve of that denial or since.
+3. The prices of a provisional plan say nothing about a silent site's costs. So while it is missing, has no
+   bid and is not tiny, rule 1 tests it against the prices from before those plans. A denier denies at any
+   prices in a correction, and if it has bid in the solve of its denial or since.
 4. A grid connection's offer counts as its answer in a correction, and once a solve has awaited its agent.
 5. A repeat awaits the missing deniers. Any solve but a correction awaits the missing sites that have just
    asked for one, since they are running and may be slow. After a wait in vain, no solve awaits that site for
@@ -74,9 +74,12 @@ def _record_prices(solve: Solve, site: int, missing: MissingSite) -> MissingSite
     search, is_unheard = solve.search, not solve.tracker.heard_rounds[site]
     if site in solve.earlier_deniers:
         return missing if is_unheard else replace(missing, prices=None)
-    is_denier = search.proof is not None and site in search.proof.deniers and solve.correction is None
-    if not (is_denier and is_unheard) or solve.find_tiny_sites([site])[0]:
+    is_denier = search.proof is not None and site in search.proof.deniers
+    is_outdated = solve.is_certified if solve.correction is None else is_denier
+    if is_outdated or not is_unheard or solve.find_tiny_sites([site])[0]:
         return replace(missing, prices=None)
+    if missing.prices is not None:
+        return missing
     # An ended solve has the rows of all sites.
     prices = search.exchange.zones.spread(search.first_prices, np.array([site])).reshape(VECTOR_SHAPE)
     return replace(missing, prices=prices, first_interval=solve.task.first_interval)

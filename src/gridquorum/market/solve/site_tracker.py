@@ -111,7 +111,7 @@ class MissingSite(Record, frozen=True):
     # Until when its silence counts, and from when a solve may await it.
     end_ms: int
     next_wait_ms: int = 0
-    # Of a denier, if they are known: the prices that its row last suited, and their first interval.
+    # After a provisional plan: any known prices that its row last suited, and their first interval.
     prices: Int64Array | None = None
     first_interval: int = 0
 
@@ -147,6 +147,8 @@ class SiteTracker(Struct, frozen=True, dict=True):
     grace: Grace = Grace()
     # The last stage whose rounds are paced; None until pacing begins.
     paced_stage: Stage | None = None
+    # Whether an overdue search has failed without the pacing sites, so each round needs their answers.
+    needs_each_answer: bool = False
     # See rule 6.
     suspended_sites: tuple[int, ...] = ()
     # The detached sites whose answers are all that the search lacks.
@@ -227,7 +229,9 @@ class SiteTracker(Struct, frozen=True, dict=True):
 
     def is_paced(self, stage: Stage) -> bool:
         """Apply rule 5."""
-        is_needed = stage == Stage.SEARCH or self.has_lag(MAX_UNPACED_ROUND_COUNT - 1)
+        is_needed = (
+            stage == Stage.SEARCH or self.needs_each_answer or self.has_lag(MAX_UNPACED_ROUND_COUNT - 1)
+        )
         return self.lacks_first_bid() or (self.may_pace(stage) and is_needed)
 
     def find_awaited_sites(self, stage: Stage) -> Mask:

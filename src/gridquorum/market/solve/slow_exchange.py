@@ -62,8 +62,9 @@ MAX_GAP_GROWTH_PERCENT: Final = 150
 
 
 def has_slow_sites(solve: Solve) -> bool:
-    """These rules do not apply to an overdue search, whose rounds are mostly unpaced."""
-    is_paced = solve.tracker.paced_stage is not None and solve.search.phase != Phase.BALANCING
+    """These rules do not apply to an overdue search, unless each of its rounds is paced."""
+    is_paced = solve.search.phase != Phase.BALANCING or solve.tracker.needs_each_answer
+    is_paced = is_paced and solve.tracker.paced_stage is not None
     return is_paced and bool(_find_slow_sites(solve).any())
 
 

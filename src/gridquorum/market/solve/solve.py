@@ -269,13 +269,13 @@ class Solve(Struct, frozen=True, dict=True):
 
     @property
     def denier_prices(self) -> dict[int, Int64Array]:
-        """By earlier denier that the proof can test: the prices that its row last suited."""
+        """By missing site that the proof can test: the prices that its row last suited."""
         first_interval, is_at_offer = self.task.first_interval, self.is_at_offer
         return {
             site: align_intervals(missing.prices, first_interval - missing.first_interval)
-            for site in self.earlier_deniers
-            if (missing := self.missing_sites.get(site)) is not None and missing.prices is not None
-            if self.correction is None and not is_at_offer[site]
+            for site, missing in self.missing_sites.items()
+            if missing.prices is not None and not is_at_offer[site]
+            if self.correction is None or site not in self.earlier_deniers
         }
 
     def find_tiny_sites(self, sites: list[int]) -> Mask:

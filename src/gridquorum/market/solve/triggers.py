@@ -190,6 +190,11 @@ def _give_way(
         else save_search(solve.search, solve.task.first_interval),
     )
     successor = replace(start_solve(state, block, request), warm_start=warm_start)
+    # A site without a bid is tested against the prices at which it has its row.
+    restarted = start_solve(replace(state, warm_start=warm_start), block, request).solve
+    if (opened := successor.solve) is not None and restarted is not None:
+        search = replace(opened.search, first_prices=restarted.search.first_prices)
+        successor = replace(successor, solve=replace(opened, search=search))
     return _record_supersession(successor, solve, block, findings)
 
 
