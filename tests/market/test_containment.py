@@ -91,20 +91,22 @@ def test_defaulter_is_held_in_each_solve_until_it_asks_for_one(site, intervals, 
     assert (end.failure.sites[0], end.is_retried) == (site, False)
 
 
-def test_site_that_withdraws_its_supply_too_slowly_for_admission_is_held_at_once():
-    """Site 2 supplies less the higher the price, which fits no convex cost."""
+def open_solve_with_contradiction():
+    """Site 2 then supplies less the higher the price, which fits no convex cost."""
     district = create_radial_district()
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 320_000
     district.request_solve(2)
     district.open_solve()
     district.commit(district.create_bids())
-    bids = district.state.solve.bids
     # As after enough rounds for its first answer to leave the history that admission checks.
-    history = bids.history.discard(np.arange(len(district.sites)) == 2)
-    district.state = replace(
-        district.state, solve=replace(district.state.solve, bids=replace(bids, history=history))
-    )
+    history = district.state.solve.bids.history.discard(np.arange(len(district.sites)) == 2)
+    district.state = replace_nested(district.state, "solve.bids.history", history)
     district.lower_w[2, 0] = district.upper_w[2, 0] = -200_000
+    return district
+
+
+def test_site_that_withdraws_its_supply_too_slowly_for_admission_is_held_at_once():
+    district = open_solve_with_contradiction()
     assert district.run_solve().is_retried
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 300_000
     assert district.run_solve().failure is None
@@ -113,15 +115,7 @@ def test_site_that_withdraws_its_supply_too_slowly_for_admission_is_held_at_once
 
 
 def test_site_that_contradicts_itself_is_held_while_the_search_has_time():
-    """Site 2 bids as in the test above, in a solve that a retry could no longer finish."""
-    district = create_radial_district()
-    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 320_000
-    district.request_solve(2)
-    district.open_solve()
-    district.commit(district.create_bids())
-    history = district.state.solve.bids.history.discard(np.arange(len(district.sites)) == 2)
-    district.state = replace_nested(district.state, "solve.bids.history", history)
-    district.lower_w[2, 0] = district.upper_w[2, 0] = -200_000
+    district = open_solve_with_contradiction()
     # A costly plant, so that no proof of infeasibility ends the search.
     district.lower_w[3, 0], district.demand_w[3, 0] = -200_000, 10 * district.slope_w[3, 0]
     for _ in range(2):

@@ -110,8 +110,8 @@ def remove_unsupported_premiums(
     has_moved = MOVED_PRICE_DIVISOR * np.abs(prices - search.first_prices) > tolerances.scales
     is_unsupported = is_kept & has_moved & (flow_w == search.first_flow_w) & (not round_input.is_correction)
     is_unsupported &= np.abs(premiums) > tolerances.max_offsets
-    # A price that the search has taken to its limit needs a release instead.
-    is_unsupported &= np.abs(prices) < search.exchange.max_price
+    # A price at the search's limit needs a release instead. Only a false tariff is beyond that limit.
+    is_unsupported &= np.abs((prices, prices - premiums)).max(0) < search.exchange.max_price
     lowered: Int64Array = prices - zones.tree.reduce_paths(np.add, premiums * is_unsupported)
     return lowered
 
