@@ -47,7 +47,8 @@ A first solve had no tariff, since that arrives with the first bid, and kept 0.2
 
 With limits of 40, 1,000 and 4,000 kW, and 0, 5, 20, 40, 70 or 150 W of room, the prices after 1, 20 and 95 minutes were 0.200 at the grid connection, and 0.200 to 0.205 behind a feeder.
 
-**What remains.** A converged site stands still like a fixed one, so without the condition on the flow each congested search would run twice. If a flexible site behind the limit has moved to a bound, the last watts can still keep a premium.
+**What remains.** A converged site stands still like a fixed one, so without the condition on the flow each congested search would run twice. A flexible load beside the fixed one got the tariff with 20 W of room below 1,000 kW.
+With 5 W, it gives up a few watts for a feeder's slack, and its value sets the price. `test_flexible_load_within_the_slack_of_a_limit_sets_no_premium` is expected to fail for that.
 A load in a feeder's last 25 W raises its premium by up to 0.5% in a solve, which starts no reset.
 
 **Test:** `tests/market_scenarios/test_limits.py`, `test_load_within_the_slack_of_a_limit_pays_no_premium`, with 20 W and no room below 4,000 kW.

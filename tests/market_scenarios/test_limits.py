@@ -6,6 +6,7 @@ from pytest import approx
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, HORIZON
 from gridquorum.simulation.events import SiteSilent
+from tests.known_bugs import mark_known_bug
 from tests.market_scenarios.sites import (
     IMPORT_PRICE,
     create_flexible_load,
@@ -63,6 +64,17 @@ def test_load_within_the_slack_of_a_limit_pays_no_premium(start_district, kind, 
     district.run_until(20)
     assert district.list_failures() == []
     assert district.sum_lines("works", LineKind.TRADE) == approx(IMPORT_PRICE * 1000, rel=0.05)
+
+
+def test_flexible_load_within_the_slack_of_a_limit_sets_no_premium(start_district, kind, request):
+    if kind == "feeder":
+        request.applymarker(mark_known_bug("journal/bugs/bug-last-watts-count-as-scarce.md"))
+    grid, feeders = create_limit(kind, 1000)
+    works = create_site("works", create_load(799.995), feeder="east")
+    depot = create_site("depot", create_flexible_load(200, 0.6), feeder="east")
+    district = start_district(grid, works, depot, feeders=feeders)
+    district.run_until(20)
+    assert district.sum_lines("works", LineKind.TRADE) == approx(IMPORT_PRICE * 200, rel=0.05)
 
 
 @pytest.mark.parametrize("rise_kw", [9, 60], ids=["within tolerance", "beyond tolerance"])
