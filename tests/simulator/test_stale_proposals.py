@@ -93,3 +93,50 @@ def test_ledger_advances_after_a_leader_change_during_slow_syncs(create_cluster,
     height = cluster.ledger.height
     cluster.scheduler.run_for(20 * delay_ms)
     assert cluster.ledger.height >= height + 5
+
+
+def delay_next_proposal(cluster, followers, delay_ms):
+    """Return the height of the next proposal, which reaches the `followers` late, by whichever link."""
+    contexts = []
+
+    def get_delay_ms(sender, receiver, message):
+        if isinstance(message, BlockProposal) and not contexts:
+            contexts.append(message.context)
+        return 0
+
+    def delay_proposals(follower, deliver):
+        def handle_message(peer, message):
+            if contexts and getattr(message, "context", None) == contexts[0]:
+                cluster.scheduler.call_later(delay_ms, lambda: deliver(peer, message))
+            else:
+                deliver(peer, message)
+
+        follower.handle_peer_message = handle_message
+
+    cluster.network.conditions.append(get_delay_ms)
+    for follower in followers:
+        delay_proposals(follower, follower.handle_peer_message)
+    wait_until(cluster, "a proposal", 20_000, lambda: contexts)
+    return contexts[0].height
+
+
+@pytest.mark.parametrize(("validator_count", "down_count", "stale_count"), [(4, 1, 1), (7, 2, 1), (7, 1, 2)])
+def test_term_ends_once_no_quorum_can_vote_for_its_proposal(
+    create_cluster, validator_count, down_count, stale_count
+):
+    """Without the wait limit, the other validators' timeouts at round trips of 2.8 s are 25 to 50 s."""
+    cluster = create_cluster(validator_count=validator_count, min_round_count=200)
+    run_to_height(cluster, 4)
+    for host in cluster.hosts[-down_count:]:
+        host.crash(restart_delay_ms=FOREVER_MS)
+    hosts = cluster.hosts[:-down_count]
+    cluster.network.conditions.append(
+        lambda sender, receiver, _: 1400 * (sender in hosts and receiver in hosts)
+    )
+    cluster.scheduler.run_for(30_000)
+    followers = [host for host in hosts if host.index != host.node.simplex.leader]
+    height = delay_next_proposal(cluster, followers[:stale_count], 3000)
+    for host in hosts:
+        # As after more than f terms that have exceeded that limit.
+        host.node.pacemaker._timed_out_term_count = validator_count
+    wait_until(cluster, "the next block", 20_000, lambda: cluster.ledger.height >= height)

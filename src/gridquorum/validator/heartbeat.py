@@ -99,12 +99,13 @@ class Heartbeat:
         """Call for a vote or a batch. Either shows that this validator is up, like a status."""
         self._broadcast_ms = now_ms
 
-    def step(self, complaint_terms: range, timer: Timer) -> None:
+    def step(self, complaint_terms: range, refused_view: int, timer: Timer) -> None:
+        """`refused_view` is that of a proposal that is too old for the own vote, or 0."""
         is_periodic = timer.has_passed(self._deadline_ms)
         # A complaint about a past term needs no withdrawal.
         term, previous = self._simplex.term, self._complaint_terms
         is_changed = max(complaint_terms.stop, term) != max(previous.stop, term)
-        late_view = self._pacemaker.promptness.late_view
+        late_view = refused_view or self._pacemaker.promptness.late_view
         is_changed |= late_view > self._late_view
         self._complaint_terms, self._late_view = complaint_terms, late_view
         # The median follows a step of all clocks as soon as the peers have reported theirs.

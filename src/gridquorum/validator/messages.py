@@ -67,6 +67,7 @@ class Status(Record, frozen=True, tag=11):
     # How many terms after `complaint_term` the complaint covers too.
     skipped_term_count: Annotated[int, Meta(ge=0, le=MAX_VALIDATOR_COUNT)] = 0
     # The view whose proposal the sender reports as late, or 0; see consensus/promptness.py.
+    # If it is `view`, that proposal is too old for the sender's vote.
     late_view: Counter = 0
     # Whether the sender holds blocks above `height` that it has yet to execute.
     is_replay_deferred: bool = False

@@ -154,7 +154,7 @@ class Node:
         self._key = key
         self._clock = clock
         self._absence_cutoff_ms = float("-inf")
-        self._complaint_terms = range(0)
+        self._complaint_terms, self._refused_view = range(0), 0
         self._term = simplex.term
         self._accused_validators: set[int] = set()
         self._deferred_conflicts = DeferredConflicts(peers, committee.quorum)
@@ -360,7 +360,7 @@ class Node:
         # A complaint waits for the vote on the block that is being executed.
         if not self.executor.is_busy:
             self._update_complaint(timer)
-        self._heartbeat.step(self._complaint_terms, timer)
+        self._heartbeat.step(self._complaint_terms, self._refused_view, timer)
         self._log_output(timer)
         if self.dissemination.has_fetched_batches:
             return
@@ -542,6 +542,11 @@ class Node:
         self._complaint_terms = self.leader_monitor.find_complaint_terms(
             self.voter.faulty_term, self.store.voting_floor, timer
         )
-        if self.joint_recovery.step() or (not self._complaint_terms and self.voter.has_stale_proposal(timer)):
+        self._refused_view = self.simplex.view if self.voter.has_stale_proposal(timer) else 0
+        refusers = self.peers.find_refusers(self.simplex.view)
+        is_stale = self._refused_view or self.voter.is_quorum_unreachable(
+            refusers, self.peers.down_indexes, timer
+        )
+        if self.joint_recovery.step() or (is_stale and not self._complaint_terms):
             self._complaint_terms = range(self.simplex.term, self.simplex.term + 1)
         self.simplex.set_complaint(self.index, self._complaint_terms)

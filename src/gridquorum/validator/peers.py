@@ -164,6 +164,11 @@ class Peers:
     def count_late_reports(self, view: int) -> int:
         return sum(peer.status.late_view == view for peer in self.by_index.values() if peer.status)
 
+    def find_refusers(self, view: int) -> set[int]:
+        """Return the peers that are in `view`, and report its proposal as too old for their vote."""
+        statuses = ((index, peer.status) for index, peer in self.by_index.items())
+        return {index for index, status in statuses if status and status.late_view == status.view == view}
+
     def _find_silent(self, since_ms: float) -> frozenset[int]:
         """A silent majority means a local fault."""
         cutoff_ms = max(since_ms, self._silence_cutoff_ms)

@@ -5,6 +5,7 @@ covers the next terms that would fail at once, so each of them costs only one vo
 
 - Down: the leader is disconnected or silent, while a majority is not.
 - Late: its lateness exceeds its budget; see `consensus/pacemaker.py`.
+- Stale: its proposal is too old for this validator, or for a peer without which it can get no quorum.
 - Dishonest: it equivocates, proposes an invalid block, doubles the rate of idle blocks, or keeps omitting a
   batch that a quorum has reported.
 - Skipped: it has failed twice in a row. Or a reachable leader was removed in this solve, after which a hash

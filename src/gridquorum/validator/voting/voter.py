@@ -5,6 +5,7 @@ leader can delay each of those, but nothing after them, so no execution time mak
 """
 
 from collections import defaultdict
+from collections.abc import Set
 from dataclasses import dataclass
 from functools import partial
 from typing import Final
@@ -184,8 +185,26 @@ class Voter:
             candidate is not None
             and not candidate.is_timely
             and simplex.can_vote(VoteKind.NOTARIZE)
-            and timer.has_passed(candidate.arrival_ms + STALE_COMPLAINT_DELAY_MS)
-            and timer.has_time_passed(candidate.proposal.context.time_ms + self._limits.max_block_age_ms + 1)
+            and self._has_expired(candidate, timer)
+        )
+
+    def is_quorum_unreachable(self, refusers: Set[int], down_indexes: Set[int], timer: Timer) -> bool:
+        """Whether this view's proposal needs the vote of one of the `refusers`, for whom it is too old.
+
+        Their claim counts only once the proposal has expired here too, so liars cannot end a healthy term.
+        """
+        simplex = self._simplex
+        candidate = self._candidates[simplex.leader].get(simplex.view)
+        if not (refusers and candidate and candidate.executed):
+            return False
+        epoch, digest = simplex.committee.epoch, candidate.executed.header.digest
+        voters = simplex.tally.get_signers(Statement(VoteKind.NOTARIZE, epoch, simplex.view, digest))
+        absent_count = len({*refusers, *down_indexes} - voters)
+        return absent_count > simplex.committee.max_faulty and self._has_expired(candidate, timer)
+
+    def _has_expired(self, candidate: _Candidate, timer: Timer) -> bool:
+        return timer.has_passed(candidate.arrival_ms + STALE_COMPLAINT_DELAY_MS) and timer.has_time_passed(
+            candidate.proposal.context.time_ms + self._limits.max_block_age_ms + 1
         )
 
     def _has_time_come(self, proposal: BlockProposal, timer: Timer) -> bool:
