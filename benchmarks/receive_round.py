@@ -68,7 +68,9 @@ def measure_rounds(site_count, repeat_count, directory):
     district = genesis.fingerprint
     authenticator = BatchAuthenticator(key, district, genesis.sites, SignatureCache(district, 1))
     committee = Committee(district, 0, (None,) * VALIDATOR_COUNT, 4096)
-    dissemination = Dissemination(committee, 0, Limits(site_count, VALIDATOR_COUNT), authenticator, None)
+    dissemination = Dissemination(
+        committee, 0, Limits(site_count, VALIDATOR_COUNT), authenticator, None, lambda: 0
+    )
     decoders, store = (
         [FrameDecoder() for _ in range(VALIDATOR_COUNT)],
         Store.create(FileDisk(directory), district),

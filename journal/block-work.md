@@ -18,8 +18,8 @@ In bulk, opening all of them is cheap. So every case takes effect at once, and o
 
 ## Two weights
 
-The pools of all validators must agree on a batch's weight, and it must fit the smallest quota, so it follows from the type alone. A service record takes 1 ms at 400 sites and 25 to 70 ms at 40,000, and a
-reading's cost depends on the state. Those count in the relay's window, which is local. That bounds the blocks of honest relays only.
+The pools of all validators must agree on a batch's weight, and it must fit the smallest quota, so at first it followed from the type alone. A service record took 1 ms at 400 sites and 25 to 70 ms at 40,000, and a
+reading's cost depends on the state. Those counted in the relay's window, which is local, and bounds the blocks of honest relays only. The cost that grows with the sites [now binds a leader too](bugs/bug-dishonest-leader-fills-costly-block.md).
 
 Discarding entries beyond a budget in the filter would bind a dishonest leader too. It was rejected without a trial, since a discarded reading becomes a replay once a later one is saved.
 

@@ -6,6 +6,11 @@
 
 **Cause.** Followers check only the weight of each entry's type. The cost that grows with the sites or depends on the state counts only in an honest relay's window.
 
-**Still open.** All pools must agree on a weight, and it must fit the smallest quota; see [the two weights](../block-work.md#two-weights).
+**Fix.** In pools and blocks, an entry counts as the bytes that stand for its estimated cost at the district's size, such that a full block takes half of the maximum block age. Voters already enforced that size, and the rule that the pools of `f` relays fit a block still holds, so an honest leader is not taken for a censor.
+A block with entries extends the finalized tip, so its leader and its voters have the same number of sites. A join charges the pooled batches again. Service records also [became cheaper](bug-service-records-wait-for-receipts.md).
 
-**Test.** `test_largest_valid_block_of_service_records_executes_within_the_block_age` in `tests/validator/test_block_bounds.py`, an expected failure.
+**A wrong guess.** Such a weight seemed not to fit the smallest quota. With 31 validators the largest charge, a tariff's at 40,000 sites, is a twentieth of it.
+
+**Limits.** A charge is capped at half of a relay's quota, which weakens the bound only beyond about 100 validators. The estimates are of one machine. What depends on the state, a reading's span and [its page](bug-dispersed-readings-slow-block.md), still binds only honest relays.
+
+**Test.** `test_largest_valid_block_of_any_costly_entry_executes_within_half_of_the_block_age` in `tests/validator/test_block_bounds.py`.

@@ -22,7 +22,7 @@ from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Flag, Reason, Rejection
 from gridquorum.protocol.payloads import BoundsChange
-from gridquorum.validator.limits import Limits, compute_charged_size
+from gridquorum.validator.limits import _MIN_BYTES_PER_WEIGHT, Limits
 from tests.market.district import LIMIT_W, District
 
 SITE_COUNT = 3000
@@ -77,7 +77,7 @@ def test_flags_and_rejections_of_a_full_block_fit_a_witness_frame(site_count):
     reasons = list(Reason)
     findings.rejections = [
         Rejection(index, index % site_count, generator.choice(reasons), 1 << 60)
-        for index in range(limits.max_block_bytes // compute_charged_size(0, 1))
+        for index in range(limits.max_block_bytes // _MIN_BYTES_PER_WEIGHT)
     ]
     size = len(encode((published, findings.pack_rejections(flags, 1))))
     # The rest is for the other fields and the proof.

@@ -1,5 +1,6 @@
 """Counts the work of the blocks for which `docs/architecture.md` names no sufficient bound."""
 
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -7,16 +8,19 @@ import pytest
 from gridquorum.market.metering import pages
 from gridquorum.market.transition.changes import MAX_BLOCK_CHANGE_COUNT
 from gridquorum.protocol.blocks import Batch
-from gridquorum.protocol.cases import MeterService
-from gridquorum.protocol.changes import SiteJoin
+from gridquorum.protocol.cases import MeterService, Ruling, Verdict
+from gridquorum.protocol.changes import Proposal, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import DocumentKind
-from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.payloads import ProposalApproval, Reading, SolveRequest
+from gridquorum.protocol.payments import Payment, PaymentBatch, Tariff
 from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS, INTERVAL_MS
-from gridquorum.validator.batches.entry_costs import EntryCosts
-from gridquorum.validator.limits import Limits, compute_charged_batch_size
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator.batches.dissemination import Dissemination
+from gridquorum.validator.limits import Limits
+from gridquorum.validator.messages import BatchMessage
 from tests.known_bugs import mark_known_bug
 from tests.membership.changing_district import create_meter_card, create_site_card, start_district
 from tests.validator.test_entry_costs import count_window_entries
@@ -24,7 +28,6 @@ from tests.validator.test_relay_window import VALIDATOR_COUNT
 
 # At 40,000 sites, this many take the time that `docs/performance.md` aims at for a block.
 MAX_REPACKED_PAGE_COUNT = 260
-DISHONEST_LEADER = mark_known_bug("journal/bugs/bug-dishonest-leader-fills-costly-block.md")
 SERVICE_BURST = mark_known_bug("journal/bugs/bug-service-records-wait-for-receipts.md")
 
 
@@ -48,21 +51,58 @@ def test_block_repacks_a_bounded_number_of_pages():
     assert len({call.args[1] for call in store_page.call_args_list}) <= MAX_REPACKED_PAGE_COUNT
 
 
-@pytest.mark.parametrize("site_count", [400, pytest.param(4000, marks=DISHONEST_LEADER)])
-def test_largest_valid_block_of_service_records_executes_within_the_block_age(site_count):
-    """The cost of a record is the relays' own estimate."""
-    district, limits = start_district(), Limits(site_count, VALIDATOR_COUNT)
-    entry = sign_service_record(district)
-    entry_count = limits.max_block_bytes // compute_charged_batch_size(Batch(0, 0, (entry.data,)))
-    entry_ns = EntryCosts(limits).estimate_weight(entry, district.state, False) * limits.weight_unit_ns
-    assert entry_count * entry_ns // 1_000_000 <= limits.max_block_age_ms
+@pytest.mark.parametrize("validator_count", [4, 31, 64])
+@pytest.mark.parametrize("site_count", [400, 4000, 40_000, 100_000])
+def test_largest_valid_block_of_any_costly_entry_executes_within_half_of_the_block_age(
+    site_count, validator_count
+):
+    """The cost of an entry is the relays' own estimate. An honest relay can still publish each."""
+    limits, key, proposal = (
+        Limits(site_count, validator_count),
+        SigningKey.generate(),
+        Proposal(SiteExit(1), 1),
+    )
+    payloads = [
+        MeterService(1, 1, 0, create_meter_card("new"), 0),
+        Tariff(0, 1, 0, bytes(768), bytes(768)),
+        proposal,
+        ProposalApproval(0, proposal),
+        Ruling(1, 1, Verdict.DISMISSED),
+        PaymentBatch(1, 1, (Payment(1, 1),)),
+        SolveRequest(1, 1),
+    ]
+    for payload in payloads:
+        entry = sign_entry(payload, key, ZERO_DIGEST)
+        size = limits.compute_charged_size(Batch(0, 0, (entry.data,)))
+        block_ms = limits.max_block_bytes // size * limits.estimate_cost_ns(type(payload)) // 1_000_000
+        assert 0 < block_ms <= limits.max_block_age_ms / 2, payload
+        assert (
+            size
+            == max(len(entry.data), limits.get_entry_charge(entry))
+            <= limits.max_pool_bytes_per_relay // 2
+        )
 
 
-@pytest.mark.parametrize("site_count", [400, pytest.param(4000, marks=SERVICE_BURST)])
+def test_pooled_batch_has_one_size_whether_it_arrived_before_or_after_a_join():
+    limits, committee = (
+        Limits(40_000, VALIDATOR_COUNT),
+        Committee(ZERO_DIGEST, 0, (None,) * VALIDATOR_COUNT, 4096),
+    )
+    authenticator = SimpleNamespace(check_tags=lambda *_: ({}, None), is_authentic=lambda *_: True)
+    dissemination = Dissemination(committee, 0, limits, authenticator, None, lambda: 0)
+    batch = Batch(1, 0, (sign_service_record(start_district()).data,))
+    dissemination.receive(1, BatchMessage(batch), 0, 0)
+    old_size = dissemination.pool.batches[batch.digest].size
+    limits.set_site_count(40_100)
+    dissemination.update_charges()
+    assert old_size < dissemination.pool.batches[batch.digest].size == limits.compute_charged_size(batch)
+
+
+@pytest.mark.parametrize("site_count", [400, 4000, pytest.param(40_000, marks=SERVICE_BURST)])
 def test_idle_blocks_hold_a_service_record_of_every_site_within_60_s(site_count):
     district = start_district()
     window_count = count_window_entries(
-        district, [sign_service_record(district) for _ in range(10)], site_count
+        district, [sign_service_record(district) for _ in range(50)], site_count
     )
     assert window_count * VALIDATOR_COUNT * (60_000 // IDLE_BLOCK_INTERVAL_MS) >= site_count
 

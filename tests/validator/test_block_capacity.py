@@ -15,7 +15,7 @@ from gridquorum.protocol.payloads import ProposalApproval
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.batches.relay import Relay
-from gridquorum.validator.limits import Limits, compute_charged_batch_size, get_entry_weight
+from gridquorum.validator.limits import Limits, get_entry_weight
 from gridquorum.validator.messages import BatchMessage
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
@@ -36,7 +36,7 @@ def create_entry(character_count):
 def test_block_holds_all_that_faulty_relays_can_pool(entry_count, character_count):
     committee = Committee(DISTRICT, 0, (None,) * VALIDATOR_COUNT, 4096)
     authenticator = SimpleNamespace(check_tags=lambda *_: ({}, None), is_authentic=lambda *_: True)
-    leader = Dissemination(committee, 0, Limits(SITE_COUNT, VALIDATOR_COUNT), authenticator, None)
+    leader = Dissemination(committee, 0, Limits(SITE_COUNT, VALIDATOR_COUNT), authenticator, None, lambda: 0)
     entries = (create_entry(character_count).data,) * entry_count
     batches = [Batch(relay, sequence, entries) for sequence in range(200) for relay in range(21, 31)]
     bid_sized_entries = (create_entry(200).data,) * 13
@@ -74,4 +74,5 @@ def test_approval_is_charged_like_the_proposal_that_it_executes():
     proposal, key = Proposal(SiteExit(1), 1), SigningKey.generate()
     entries = [sign_entry(payload, key, DISTRICT) for payload in (proposal, ProposalApproval(0, proposal))]
     assert get_entry_weight(entries[0]) == get_entry_weight(entries[1])
-    assert [compute_charged_batch_size(Batch(0, 0, (entry.data,))) for entry in entries] == [8192, 8192]
+    limits = Limits(SITE_COUNT, VALIDATOR_COUNT)
+    assert [limits.compute_charged_size(Batch(0, 0, (entry.data,))) for entry in entries] == [8192, 8192]

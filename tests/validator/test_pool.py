@@ -56,3 +56,11 @@ def test_block_omits_every_batch_but_those_with_only_bids_for_later_blocks():
         pool.add(PooledBatch(batch, 1, 100, True, bidders, 0.0))
     pool.record_block((), view=7)
     assert [pooled.omission_count for pooled in pool.batches.values()] == [0, 1, 1, 1]
+
+
+def test_laggard_counts_no_omission_by_a_block_that_was_final_before_the_batch_arrived():
+    pool = BatchPool(Committee(bytes(32), 0, (None,) * 4, 4096), Limits(site_count=4, validator_count=4))
+    pool.add(pooled := PooledBatch(Batch(1, 0, ()), 1, 100, True, {}, 0.0, arrival_view=20))
+    for view in range(10, 22):
+        pool.record_block((), view)
+    assert pooled.omission_count == 1

@@ -17,7 +17,7 @@ from gridquorum.validator.batches import fair_queue, key_quotas
 from gridquorum.validator.batches.pool import BatchPool, PooledBatch
 from gridquorum.validator.batches.reading_order import REFUSAL_EXPIRY_MS
 from gridquorum.validator.batches.relay import Relay
-from gridquorum.validator.limits import TICK_MS, Limits, compute_charged_batch_size
+from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 from tests.market.district import District, create_key
@@ -33,6 +33,7 @@ class RelayDriver:
     def __init__(self, site_count=400, validator_count=31):
         self.district, limits = District(4), Limits(site_count, validator_count)
         self.fingerprint = self.district.genesis.fingerprint
+        self.limits = limits
         self.relay = Relay(0, SignatureCache(self.fingerprint, 1), limits)
         self.pool = BatchPool(Committee(self.fingerprint, 0, (None,) * validator_count, 4096), limits)
         self.now_ms, self.batches, self.numbers = 0, [], count(1)
@@ -53,7 +54,7 @@ class RelayDriver:
         timer = Timer(SimpleNamespace(get_monotonic_ms=lambda: self.now_ms, get_time_ms=lambda: 0))
         if relayed := self.relay.take_batch(None, timer, self.now_ms / TICK_MS):
             self.batches.append(batch := relayed.batch)
-            self.pool.add(PooledBatch(batch, 0, compute_charged_batch_size(batch), True, {}, 0))
+            self.pool.add(PooledBatch(batch, 0, self.limits.compute_charged_size(batch), True, {}, 0))
 
     def finalize_block(self, **options):
         """Return the block's entries."""

@@ -1,18 +1,30 @@
 """Bounds on what one relay or client can make a validator hold or check."""
 
 from collections.abc import Callable, Iterable
-from typing import Final, cast
+from typing import Final, NamedTuple, cast
 
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
-from gridquorum.protocol.cases import MeteredService, MeterService
+from gridquorum.protocol.cases import Dispute, MeteredService, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.payloads import FeederRestriction, ProposalApproval, VoteEvidence
+from gridquorum.protocol.payloads import (
+    BoundsChange,
+    Fallback,
+    FeederRestriction,
+    ProposalApproval,
+    SolveRequest,
+    VoteEvidence,
+)
 from gridquorum.protocol.payments import PaymentBatch, Tariff, UtilityInvoice
 from gridquorum.protocol.votes import compute_max_faulty
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
+
+
+def _get_kind(payload_type: type[Record]) -> int:
+    return cast(int, payload_type.__struct_config__.tag)
+
 
 # Budgets refill by one tick per finalized block and per TICK_MS, so they follow the pace of the rounds.
 TICK_MS: Final = 100
@@ -34,13 +46,30 @@ _COSTLY_WEIGHTS: Final[dict[type[Record], int]] = {
     **dict.fromkeys((VoteEvidence, Proposal, ProposalApproval, MeterService, MeteredService), 16),
     Tariff: 64,
 }
-_EXTRA_WEIGHTS: Final = {
-    cast(int, item.__struct_config__.tag): weight - 1 for item, weight in _COSTLY_WEIGHTS.items()
-}
+_EXTRA_WEIGHTS: Final = {_get_kind(item): weight - 1 for item, weight in _COSTLY_WEIGHTS.items()}
 # Full windows take this share of the maximum block age to execute, which leaves as much for the due work.
 _WINDOW_AGE_DIVISOR: Final = 8
 # In pools and blocks a unit of weight counts as at least this, so their sizes also bound the execution time.
 _MIN_BYTES_PER_WEIGHT: Final = 512
+# The estimated costs of the largest valid block add up to this share of the maximum block age.
+_BLOCK_AGE_DIVISOR: Final = 2
+
+
+class _Cost(NamedTuple):
+    fixed_ns: int
+    per_site_ns: int = 0
+
+
+_COSTS: Final[dict[type[Record], _Cost]] = {
+    **dict.fromkeys((Fallback, BoundsChange), _Cost(50_000)),
+    SolveRequest: _Cost(50_000, 1),
+    FeederRestriction: _Cost(500_000, 5),
+    Tariff: _Cost(8_000_000),
+    **dict.fromkeys((Dispute, Ruling), _Cost(100_000, 20)),
+    **dict.fromkeys((PaymentBatch, UtilityInvoice), _Cost(500_000, 100)),
+    **dict.fromkeys((Proposal, ProposalApproval), _Cost(1_000_000, 500)),
+    **dict.fromkeys((MeterService, MeteredService), _Cost(300_000, 150)),
+}
 
 
 def get_entry_weight(entry: Entry) -> int:
@@ -50,15 +79,6 @@ def get_entry_weight(entry: Entry) -> int:
 def _sum_entry_weights(batch: Batch) -> int:
     kinds = batch.entry_kinds
     return len(kinds) + sum(weight * kinds.count(kind) for kind, weight in _EXTRA_WEIGHTS.items())
-
-
-def compute_charged_size(size: int, weight: int) -> int:
-    """Return what a batch with this `size` and `weight` takes of a pool's quota and of a block."""
-    return max(size, _MIN_BYTES_PER_WEIGHT * weight)
-
-
-def compute_charged_batch_size(batch: Batch) -> int:
-    return compute_charged_size(batch.size, _sum_entry_weights(batch))
 
 
 def compute_max_peer_frame_bytes(site_count: int) -> int:
@@ -127,8 +147,36 @@ class Limits:
         self.weight_unit_ns = 1_000_000 * self.max_block_age_ms // (_WINDOW_AGE_DIVISOR * idle_block_weight)
         self.max_witness_frame_bytes = MIN_WITNESS_FRAME_BYTES + _WITNESS_FRAME_BYTES_PER_SITE * site_count
         self.max_peer_frame_bytes = compute_max_peer_frame_bytes(site_count)
+        charges = {_get_kind(item): self._compute_charge(item) for item in (*_COSTLY_WEIGHTS, *_COSTS)}
+        self._extra_charges = {
+            kind: size - _MIN_BYTES_PER_WEIGHT
+            for kind, size in charges.items()
+            if size > _MIN_BYTES_PER_WEIGHT
+        }
         for bucket, get_limits in self._buckets:
             bucket.set_limits(*get_limits())
+
+    def estimate_cost_ns(self, payload_type: type[Record]) -> int:
+        """Return the execution time of one entry, or 0 for a type that is executed in bulk."""
+        cost = _COSTS.get(payload_type, _Cost(0))
+        return cost.fixed_ns + cost.per_site_ns * self.site_count
+
+    def get_entry_charge(self, entry: Entry) -> int:
+        """Return the bytes that stand for its cost. A batch counts as their sum, or as its size if more."""
+        return _MIN_BYTES_PER_WEIGHT + self._extra_charges.get(_get_kind(type(entry.payload)), 0)
+
+    def compute_charged_size(self, batch: Batch) -> int:
+        """Return what `batch` takes of a pool's quota and of a block."""
+        kinds = batch.entry_kinds
+        extra_bytes = sum(size * kinds.count(kind) for kind, size in self._extra_charges.items())
+        return max(batch.size, _MIN_BYTES_PER_WEIGHT * len(kinds) + extra_bytes)
+
+    def _compute_charge(self, payload_type: type[Record]) -> int:
+        """Any entry must fit the half of a relay's quota that is not kept for bids."""
+        budget_ns = 1_000_000 * self.max_block_age_ms // _BLOCK_AGE_DIVISOR
+        cost_bytes = -(-self.max_block_bytes * self.estimate_cost_ns(payload_type) // budget_ns)
+        weight_bytes = _MIN_BYTES_PER_WEIGHT * _COSTLY_WEIGHTS.get(payload_type, 1)
+        return min(max(cost_bytes, weight_bytes), self.max_pool_bytes_per_relay // 2)
 
     def create_bucket(self, get_limits: Callable[[], tuple[float, float]]) -> TokenBucket:
         """`get_limits` returns its rate and capacity, and is called again when sites have joined."""

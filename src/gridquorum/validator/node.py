@@ -120,7 +120,9 @@ class Node:
         self.offloader = (
             Offloader(signatures, authenticator, limits, worker_count, outbox) if worker_count else None
         )
-        self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, outbox)
+        self.dissemination = dissemination = Dissemination(
+            committee, index, limits, authenticator, outbox, lambda: simplex.finalized.view
+        )
         self.executor = executor = Executor(simplex, chain, store, limits, self.stage_times, clock, outbox)
         self.proposer = Proposer(simplex, chain, dissemination, pacemaker, peers)
         self.voter = Voter(simplex, chain, executor, dissemination, pacemaker, limits)
@@ -458,6 +460,7 @@ class Node:
             return
         self.roster = self.chain.tip.state.roster
         self.limits.set_site_count(len(self.roster.sites))
+        self.dissemination.update_charges()
         self._signatures.set_site_count(len(self.roster.sites))
         self._authenticator.set_sites(self.roster.sites)
         self.clients.unsubscribe_revoked()

@@ -159,10 +159,20 @@ def is_reading_pending(row: Int64Array, entry: Entry, time_ms: int) -> bool:
 
 
 def apply_service(
-    metering: Metering, index: int, service: MeterService, start_ms: int, time_ms: int, height: int
+    metering: Metering,
+    index: int,
+    service: MeterService,
+    start_ms: int,
+    time_ms: int,
+    height: int,
+    is_table_owned: bool,
 ) -> Metering:
-    """Forget the base and the chain, but no verdict. The next installation begins at `start_ms`."""
-    old, table = metering.meters[index], metering.table.copy()
+    """Forget the base and the chain, but no verdict. The next installation begins at `start_ms`.
+
+    With `is_table_owned`, `metering.table` is changed in place.
+    """
+    old, table = metering.meters[index], metering.table if is_table_owned else metering.table.copy()
+    retired_meters = retire_meter(metering.retired_meters, old.card.key, table[index], service, time_ms)
     meter, row = Meter(service.card, old.service_count + 1, height, old.secret, service.time_ms), table[index]
     (new_row,) = create_rows((meter,), max(service.time_ms, row[LAST_TIME_MS], row[REBASE_MS]))
     set_opening(new_row, service.time_ms, height, get_opening_registers_wh(service))
@@ -181,14 +191,18 @@ def apply_service(
             rebase_meter(row, new_row[LAST_TIME_MS])
         else:  # Queued readings from before the record still continue the base.
             row[REBASE_MS] = service.time_ms
+    meters, meter_by_key = list(metering.meters), metering.meter_by_key.copy()
+    # Meters whose keys were released share one that is unusable.
+    meter_by_key.pop(old.card.key, None)
+    meters[index], meter_by_key[meter.card.key] = meter, index
     return replace(
-        replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index + 1 :])),
+        metering,
+        meters=tuple(meters),
+        meter_by_key=meter_by_key,
         table=table,
         usage=replace(metering.usage, silent_counts=silent_counts),
         service_count=metering.service_count + 1,
-        retired_meters=retire_meter(
-            metering.retired_meters, old.card.key, metering.table[index], service, time_ms
-        ),
+        retired_meters=retired_meters,
     )
 
 

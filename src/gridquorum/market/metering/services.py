@@ -1,5 +1,7 @@
 """A service record repairs or exchanges a meter, once the owners or a quorum have signed it."""
 
+from collections import Counter
+from functools import cached_property
 from typing import Final
 
 from msgspec.structs import replace
@@ -25,6 +27,28 @@ from gridquorum.protocol.units import INTERVAL_MS
 MAX_OWNER_SERVICE_COUNT: Final = 32
 
 
+class ServiceCache:
+    """Spans one block's service records, so that only the first visits all meters and copies their table.
+
+    The later ones change that copy in place, so the caller must keep no state between them.
+    """
+
+    def __init__(self, initial: Metering) -> None:
+        self.initial = initial
+        self._serial_changes = Counter[str]()
+
+    @cached_property
+    def _initial_serials(self) -> Counter[str]:
+        return Counter([meter.card.serial.casefold() for meter in self.initial.meters])
+
+    def count_serial(self, serial: str) -> int:
+        return self._initial_serials[serial.casefold()] + self._serial_changes[serial.casefold()]
+
+    def replace_serial(self, old_serial: str, new_serial: str) -> None:
+        self._serial_changes[old_serial.casefold()] -= 1
+        self._serial_changes[new_serial.casefold()] += 1
+
+
 def approve_service(
     topology: Topology,
     metering: Metering,
@@ -35,6 +59,7 @@ def approve_service(
     service: MeterService,
     time_ms: int,
     height: int,
+    cache: ServiceCache,
 ) -> Metering | Reason:
     """`installations` and `anchors` are the meter's. No final run has used `open_times_ms` yet."""
     number, index = service.meter, topology.members.get_meter_index(service.meter)
@@ -77,9 +102,8 @@ def approve_service(
         return Reason.IMPLAUSIBLE_REGISTER
     serial = service.card.serial
     if serial != meter.card.serial:
-        serials = (other.card.serial.casefold() for other in metering.meters)
         # A quorum may repeat a serial, so that nobody can block an exchange by taking it first.
-        is_taken = signer not in topology.validator_owner_keys and serial.casefold() in serials
+        is_taken = signer not in topology.validator_owner_keys and cache.count_serial(serial) > 0
         if is_taken or not is_identifier_safe(serial):
             return Reason.INVALID_CHANGE
     approvals = add_approval(metering.services.get(number, {}), signer, service)
@@ -87,8 +111,10 @@ def approve_service(
     is_agreed = owners <= supporters and not is_larger and meter.service_count < MAX_OWNER_SERVICE_COUNT
     if not (is_agreed or is_quorum(topology, supporters)):
         return replace(metering, services={**metering.services, number: approvals})
+    cache.replace_serial(meter.card.serial, serial)
+    is_table_owned = metering.table is not cache.initial.table
     return replace(
-        apply_service(metering, index, service, start_ms, time_ms, height),
+        apply_service(metering, index, service, start_ms, time_ms, height, is_table_owned),
         services={other: pending for other, pending in metering.services.items() if other != number},
     )
 

@@ -13,6 +13,7 @@ from gridquorum.market.credit.meter_cases import flag_forgeries
 from gridquorum.market.membership.membership import apply_proposal
 from gridquorum.market.metering.admission import UnknownReading, admit_readings, find_meter_row
 from gridquorum.market.metering.metering import is_reading_pending
+from gridquorum.market.metering.services import ServiceCache
 from gridquorum.market.settlement.clearing import apply_payment_batch
 from gridquorum.market.settlement.settlement import record_tariff
 from gridquorum.market.settlement.utility_invoices import apply_invoice
@@ -49,8 +50,9 @@ def apply_account_entries(
     state: State, entries: Sequence[IndexedEntry], findings: Findings, time_ms: int, height: int
 ) -> State:
     """Apply correctly signed, fresh entries of ACCOUNT_PAYLOAD_TYPES but readings."""
+    cache = ServiceCache(state.metering)
     for index, entry in entries:
-        result = _apply_entry(state, entry, findings, time_ms, height)
+        result = _apply_entry(state, entry, findings, time_ms, height, cache)
         if isinstance(result, Reason):
             findings.reject(index, state.roster.topology.site_by_key.get(entry.public_key), result)
         else:
@@ -64,7 +66,9 @@ def is_account_entry_pending(state: State, entry: Entry, time_ms: int) -> bool:
     if isinstance(payload, Reading | MeterService):
         time_ms = max(time_ms, payload.time_ms)
     if not isinstance(payload, Reading):
-        return not isinstance(_apply_entry(state, entry, Findings(), time_ms, 0), Reason)
+        return not isinstance(
+            _apply_entry(state, entry, Findings(), time_ms, 0, ServiceCache(state.metering)), Reason
+        )
     if (row := find_meter_row(state.metering, entry.public_key, payload.time_ms)) is not None:
         return is_reading_pending(row, entry, time_ms)
     reading = UnknownReading(0, entry.public_key, payload.time_ms)
@@ -93,11 +97,13 @@ def apply_block_readings(
     return replace(state, balancing=balancing, credit=replace(state.credit, cases=cases))
 
 
-def _apply_entry(state: State, entry: Entry, findings: Findings, time_ms: int, height: int) -> State | Reason:
+def _apply_entry(
+    state: State, entry: Entry, findings: Findings, time_ms: int, height: int, cache: ServiceCache
+) -> State | Reason:
     topology, signer = state.roster.topology, entry.public_key
     match payload := entry.payload:
         case MeterService():
-            return apply_service(state, signer, payload, time_ms, height)
+            return apply_service(state, signer, payload, time_ms, height, cache)
         case Dispute() | Ruling():
             return _apply_case_entry(state, signer, payload, time_ms)
         case Proposal() | ProposalApproval():

@@ -17,7 +17,7 @@ from gridquorum.market.metering.meter_table import (
 from gridquorum.market.metering.metering import AcceptedReadings
 from gridquorum.market.metering.pages import REGISTERS_WH, TIME_MS
 from gridquorum.market.metering.recorded_registers import find_closing_registers_wh
-from gridquorum.market.metering.services import approve_service, find_start_ms
+from gridquorum.market.metering.services import ServiceCache, approve_service, find_start_ms
 from gridquorum.market.metering.usage import END_MS, START_MS, cut_spans
 from gridquorum.market.settlement import open_days
 from gridquorum.market.settlement.open_days import OpenDays
@@ -58,7 +58,7 @@ def remove_departing_meter(state: State, site: int) -> State:
 
 
 def apply_service(
-    state: State, signer: PublicKey, service: MeterService, time_ms: int, height: int
+    state: State, signer: PublicKey, service: MeterService, time_ms: int, height: int, cache: ServiceCache
 ) -> State | Reason:
     """A record that takes effect ends the meter's installation, and starts the next one."""
     topology, old, days = state.roster.topology, state.metering, state.settlement.days
@@ -73,14 +73,17 @@ def apply_service(
     )
     open_times_ms = range(max(first_ms, days.first_open_interval * INTERVAL_MS), end_ms + 1)
     records = select_rows(days.installations, indexes), select_rows(days.history.meters.anchors, indexes)
-    metering = approve_service(topology, old, *records, open_times_ms, signer, service, time_ms, height)
+    # These need the meter's row from before the record.
+    start_ms = find_start_ms(old, meter, service, first_ms, open_times_ms)
+    closing_wh = find_closing_registers_wh(old.table[meter], service, start_ms)
+    metering = approve_service(
+        topology, old, *records, open_times_ms, signer, service, time_ms, height, cache
+    )
     if isinstance(metering, Reason):
         return metering
     state = replace(state, metering=metering)
-    start_ms = find_start_ms(old, meter, service, first_ms, open_times_ms)
     if metering.service_count == old.service_count or start_ms > end_ms:
         return state
-    closing_wh = find_closing_registers_wh(old.table[meter], service, start_ms)
     days = open_days.remove_meter(days, installation, max(start_ms, open_times_ms.start), closing_wh)
     if start_ms == end_ms:
         return _replace_days(state, days)

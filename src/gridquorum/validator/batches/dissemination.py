@@ -14,7 +14,7 @@ The relays' windows and quotas bound the pool, whatever backlog the clients have
 """
 
 from collections import OrderedDict, defaultdict
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from heapq import nlargest
 from math import inf
 from typing import Final
@@ -40,7 +40,7 @@ from gridquorum.validator.batches.pool import (
 from gridquorum.validator.batches.relay import RelayedBatch
 from gridquorum.validator.batches.selection import fill_block
 from gridquorum.validator.effects import Outbox
-from gridquorum.validator.limits import Limits, compute_charged_batch_size
+from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission
 from gridquorum.validator.peers import list_peers
 from gridquorum.validator.timer import Timer
@@ -73,7 +73,9 @@ class Dissemination:
         limits: Limits,
         authenticator: BatchAuthenticator,
         outbox: Outbox,
+        get_finalized_view: Callable[[], int],
     ) -> None:
+        self._get_finalized_view = get_finalized_view
         self.pool = BatchPool(committee, limits)
         self.collection: Collection | None = None
         # Of the round after `collection`, from the notarization of its early block until the next commit.
@@ -209,6 +211,11 @@ class Dissemination:
                 self._outbox.send(peer, Omission(digests, is_confirmed))
         if peer == leader:
             self._repeat_acknowledgements()
+
+    def update_charges(self) -> None:
+        """Call when sites have joined. The leader and its voters must agree on the size of a block."""
+        for pooled in self.pool.batches.values():
+            pooled.size = self._limits.compute_charged_size(pooled.batch)
 
     def start_term(self) -> None:
         # A request that the previous leader has ignored must not delay the one to its successor.
@@ -431,7 +438,8 @@ class Dissemination:
         bidders: dict[RequestId, set[int]],
         now_ms: float,
     ) -> PooledBatch:
-        pooled = PooledBatch(batch, source, compute_charged_batch_size(batch), is_authentic, bidders, now_ms)
+        size = self._limits.compute_charged_size(batch)
+        pooled = PooledBatch(batch, source, size, is_authentic, bidders, now_ms, self._get_finalized_view())
         if not self.pool.unacknowledged:
             self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
         self.pool.add(pooled)

@@ -1,44 +1,20 @@
 """What an entry takes of its relay's window. All windows together then bound a block's execution time.
 
-The weight in `limits.py` follows from the type alone, since every pool must arrive at the same one. A window
+The charge in `limits.py` follows from the type and the sites alone, since voters must agree on it. A window
 is its relay's own, so it can also count what depends on the state. `benchmarks.block_work` checks the costs.
 """
 
-from typing import Final, NamedTuple, cast
+from typing import Final, cast
 
 from gridquorum import market
 from gridquorum.market.metering.meter_table import BASE, NO_SAMPLE_MS, TIME_MS
-from gridquorum.protocol.cases import Dispute, MeteredService, MeterService, Ruling
-from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import (
-    BoundsChange,
-    Fallback,
-    FeederRestriction,
-    ProposalApproval,
     Reading,
-    SolveRequest,
 )
-from gridquorum.protocol.payments import PaymentBatch, Tariff, UtilityInvoice
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.validator.limits import Limits, get_entry_weight
 
-
-class _Cost(NamedTuple):
-    fixed_ns: int
-    per_site_ns: int = 0
-
-
-_COSTS: Final[dict[type, _Cost]] = {
-    **dict.fromkeys((Fallback, BoundsChange), _Cost(50_000)),
-    SolveRequest: _Cost(50_000, 1),
-    FeederRestriction: _Cost(500_000, 5),
-    Tariff: _Cost(8_000_000),
-    **dict.fromkeys((Dispute, Ruling), _Cost(100_000, 20)),
-    **dict.fromkeys((PaymentBatch, UtilityInvoice), _Cost(500_000, 100)),
-    **dict.fromkeys((Proposal, ProposalApproval), _Cost(1_000_000, 500)),
-    **dict.fromkeys((MeterService, MeteredService), _Cost(500_000, 900)),
-}
 # For each interval between a reading and its predecessor.
 _SPAN_PART_NS: Final = 1_000
 
@@ -53,9 +29,7 @@ class EntryCosts:
         """A pending reading is correctly signed, and can still take effect."""
         if is_pending_reading:
             return 1 + _SPAN_PART_NS * self._count_span_parts(entry, state) // self._limits.weight_unit_ns
-        if (cost := _COSTS.get(type(entry.payload))) is None:
-            return get_entry_weight(entry)
-        time_ns = cost.fixed_ns + cost.per_site_ns * self._limits.site_count
+        time_ns = self._limits.estimate_cost_ns(type(entry.payload))
         return max(get_entry_weight(entry), time_ns // self._limits.weight_unit_ns)
 
     def record_reading(self, entry: Entry, state: market.State) -> None:

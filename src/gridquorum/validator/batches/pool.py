@@ -25,11 +25,13 @@ class PooledBatch:
     batch: Batch
     # The relay whose quota this batch uses. None for a fetched one: those share the quota of a whole block.
     source: int | None
-    # As `compute_charged_size` counts it.
+    # As `Limits.compute_charged_size` counts it.
     size: int
     is_authentic: bool
     bidders: dict[RequestId, set[int]]
     arrival_ms: float
+    # Of the latest finalization that was known at its arrival. A laggard executes that block only later.
+    arrival_view: int = -1
     # Blocks finalized without it since it arrived.
     omission_count: int = 0
     # None while some entries have passed by their MAC alone.
@@ -195,4 +197,4 @@ class BatchPool:
             self._included.put(digest, None)
             self.remove(digest)
         for pooled in self.batches.values():
-            pooled.omission_count += not pooled.has_only_later_bids(view)
+            pooled.omission_count += view > pooled.arrival_view and not pooled.has_only_later_bids(view)

@@ -30,7 +30,7 @@ from gridquorum.validator.batches.entry_costs import EntryCosts
 from gridquorum.validator.batches.fair_queue import FairQueue, QueuedEntry
 from gridquorum.validator.batches.key_quotas import EntryClass, KeyQuotas
 from gridquorum.validator.batches.reading_order import ReadingOrder
-from gridquorum.validator.limits import TICK_MS, Limits, compute_charged_size, get_entry_weight
+from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 
@@ -234,25 +234,25 @@ class Relay:
     ) -> RelayedBatch | None:
         items: list[QueuedEntry] = []
         other_weight, queue, bids = 0, self._others, self._bids if has_bids else None
-        size, weight, other_size, free_other_bytes = 0, 0, 0, self._get_free_other_bytes()
+        size, charge, other_size, free_other_bytes = 0, 0, 0, self._get_free_other_bytes()
         free_bytes = self._limits.max_pool_bytes_per_relay - sum(item.size for item in self._window.values())
         while bids or (self._others and other_weight < free_weight):
             # The queues take turns, so that neither can use up the whole budget.
             is_others_turn = self._others and other_weight < free_weight and queue is bids
             queue = self._others if is_others_turn or not bids else bids
             item, is_full = queue.get_first(), len(items) == MAX_BATCH_ENTRY_COUNT
-            entry_size, entry_weight = len(item.entry.data), get_entry_weight(item.entry)
-            if compute_charged_size(size + entry_size, weight + entry_weight) > free_bytes:
+            entry_size, entry_charge = len(item.entry.data), self._limits.get_entry_charge(item.entry)
+            if max(size + entry_size, charge + entry_charge) > free_bytes:
                 break
             if is_full or not self._budget.try_spend(item.entry, tick):
                 timer.request_wake(timer.now_ms + (0 if is_full else TICK_MS))
                 break
             queue.remove_first()
             items.append(item)
-            size, weight = size + entry_size, weight + entry_weight
+            size, charge = size + entry_size, charge + entry_charge
             if queue is self._others:
                 other_weight += item.window_weight
-                other_size += compute_charged_size(entry_size, entry_weight)
+                other_size += max(entry_size, entry_charge)
                 free_weight = free_weight if other_size < free_other_bytes else 0
         if not items:
             return None
@@ -262,9 +262,7 @@ class Relay:
         if not (is_valid := self._signatures.check_signatures(batch.table, np.arange(len(items)))).all():
             batch = structs.replace(batch, forged_indexes=tuple(np.flatnonzero(~is_valid).tolist()))
         by_digest = {item.entry.digest: item for item in items}
-        self._window[batch.digest] = _PublishedBatch(
-            by_digest, compute_charged_size(size, weight), other_size, other_weight
-        )
+        self._window[batch.digest] = _PublishedBatch(by_digest, max(size, charge), other_size, other_weight)
         return RelayedBatch(batch, [item.authenticator for item in items])
 
     def _record_bid(self, bid: Bid, key: PublicKey, state: market.State, now_ms: float) -> None:
