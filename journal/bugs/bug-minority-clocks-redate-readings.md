@@ -17,6 +17,9 @@ a vote among those validators cannot have caused that. Without a quorum, half of
 
 **Cost.** A client whose clock is as wrong as a minority's may keep it until an absent validator returns. A meter submits nothing while the ledger has a time that its clock does not confirm.
 
-**Limit.** A client whose own clock has a third time still follows the validators' choice in such a tie, since nothing shows which half is right.
+**A client with a third time** still followed the validators' choice in such a tie, and a meter then submitted readings with it. Now a time that the client's own clock lacks is confirmed only by half of all validators' real clocks.
+So that meter queues its readings until an absent validator returns, even if the validators' choice was right.
 
-**Tests.** `tests/client/test_confirmed_time.py`: `test_newly_wrong_minority_does_not_move_a_right_clock`, `test_minority_does_not_correct_a_wrong_clock`.
+**Limit.** An agent with a third time still follows the ledger's. Two slow and two right clocks send the same messages as two right and two fast ones, so no rule can choose the right half.
+
+**Tests.** `tests/client/test_confirmed_time.py`: `test_newly_wrong_minority_does_not_move_a_right_clock`, `test_minority_does_not_correct_a_wrong_clock`, `test_time_that_a_minority_has_imposed_on_the_ledger_is_not_confirmed`.

@@ -122,3 +122,22 @@ async def test_minority_does_not_correct_a_wrong_clock(monkeypatch, tmp_path, ag
     leads_ms = [300_000] * agreeing_count + [900_000] * (3 - agreeing_count)
     monitor._apply_samples([_Sample(offset_ms + lead_ms, 0.0, LedgerStatus()) for lead_ms in leads_ms])
     assert monitor._is_time_confirmed.is_set() == is_confirmed
+
+
+@pytest.mark.parametrize("own_error_ms", [-1_800_000, -300_000, 1_800_000])
+@pytest.mark.parametrize(("validator_count", "wrong_count"), [(5, 2), (7, 3), (9, 4)])
+@run_in_loop
+async def test_time_that_a_minority_has_imposed_on_the_ledger_is_not_confirmed(
+    monkeypatch, tmp_path, validator_count, wrong_count, own_error_ms
+):
+    """A bare quorum has taken the time of its slow clocks, and the client's own clock has a third time."""
+    genesis, slow_ms = (await start_cluster()).genesis, -600_000
+    monitor, offset_ms = create_monitor(monkeypatch, genesis, validator_count, tmp_path / "clock")
+    right_ms, right_count = offset_ms - own_error_ms, monitor.verifier.committee.quorum - wrong_count
+    slow, right = _Sample(right_ms + slow_ms, 0.0, LedgerStatus()), _Sample(right_ms, 0.0, LedgerStatus())
+    monitor._apply_samples([slow] * wrong_count + [right._replace(skew_ms=-slow_ms)] * right_count)
+    assert not monitor._is_time_confirmed.is_set()
+
+    monitor._apply_samples([slow._replace(skew_ms=slow_ms)] * wrong_count + [right] * (wrong_count + 1))
+    assert monitor._is_time_confirmed.is_set()
+    assert abs(monitor.get_time_ms() - monitor.get_monotonic_ms() - right_ms) < 1000

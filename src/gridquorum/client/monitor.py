@@ -160,7 +160,8 @@ class DistrictMonitor:
     async def wait_for_confirmed_time(self) -> None:
         """Return once enough validators to include an honest one have this time, or all that answer.
 
-        Until then each poll asks all of them, and half of all, if they agree, correct a wrong time.
+        Until then each poll asks all of them, and half of all, if they agree, correct a wrong time. A time
+        that the local clock does not have is never confirmed by fewer clocks, which may be a wrong minority.
         """
         self._is_confirmation_awaited = not self._is_time_confirmed.is_set()
         await self._is_time_confirmed.wait()
@@ -213,7 +214,7 @@ class DistrictMonitor:
         )
         current_ms = self.get_time_ms() - self.get_monotonic_ms()
         is_refuted = _is_time_refuted(samples, current_ms, committee.size)
-        samples = _correct_samples(samples, committee.size)
+        clocks, samples = samples, _correct_samples(samples, committee.size)
         district_ms, error_ms = self._district_offset_ms, 0.0
         counted, min_count = samples, committee.quorum
         if self._is_confirmation_awaited and 0 < len(samples) < committee.quorum:
@@ -230,7 +231,11 @@ class DistrictMonitor:
             and abs(self._get_local_offset_ms() - district_ms) > CLOCK_TOLERANCE_MS + error_ms
         )
         self._district_offset_ms = district_ms if is_local_wrong else None
-        agreeing_count = len(_find_agreeing_samples(samples, self.get_time_ms() - self.get_monotonic_ms()))
+        current_ms = self.get_time_ms() - self.get_monotonic_ms()
+        # Stated skews may come from a tie, which the validators resolve without knowing the right side.
+        if is_local_wrong and 2 * len(_find_agreeing_samples(clocks, current_ms)) < committee.size:
+            return
+        agreeing_count = len(_find_agreeing_samples(samples, current_ms))
         if agreeing_count > committee.max_faulty or agreeing_count == len(samples) > 0:
             self._is_confirmation_awaited = False
             self._is_time_confirmed.set()
