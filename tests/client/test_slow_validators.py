@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import closing
+from functools import partial
 
 import pytest
 
@@ -14,13 +15,13 @@ from gridquorum.network.connection import TlsConnection
 from gridquorum.protocol.client_messages import LedgerStatus, StatusReport, StatusRequest
 from gridquorum.protocol.encoding import decode, encode
 from tests.client.test_reads import AUDITOR_KEY, start_cluster
-from tests.network.support import run_in_loop
+from tests.network.support import IdleTimeLoop, run_in_loop
 
 # Each round trip has most of the timeout to spare, and the four that follow TCP's exceed it.
 ROUND_TRIP_S = 0.3 * STATUS_TIMEOUT_S
 
 
-@run_in_loop
+@partial(run_in_loop, create_loop=IdleTimeLoop)
 async def test_distant_validators_are_a_quorum(monkeypatch, tmp_path):
     cluster, receive, clock = await start_cluster(), TlsConnection.data_received, SystemClock()
 

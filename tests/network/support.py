@@ -1,5 +1,6 @@
 import asyncio
 import functools
+import selectors
 from unittest import mock
 
 import uvloop
@@ -9,8 +10,27 @@ from gridquorum.network import connection
 TEST_TIMEOUT_S = 30
 
 
-def run_in_loop(test):
-    """Run an async test on uvloop, and fail it if a callback or a connection's handler raises."""
+class _IdleTimeSelector(selectors.DefaultSelector):
+    idle_s = 0.0
+
+    def select(self, timeout=None):
+        events = super().select(timeout)
+        self.idle_s += 0 if events else timeout or 0
+        return events
+
+
+class IdleTimeLoop(asyncio.SelectorEventLoop):
+    """Its clock advances only while it has nothing to do, so that a busy machine causes no timeout."""
+
+    def __init__(self):
+        super().__init__(_IdleTimeSelector())
+
+    def time(self):
+        return self._selector.idle_s
+
+
+def run_in_loop(test, create_loop=uvloop.new_event_loop):
+    """Run an async test, and fail it if a callback or a connection's handler raises."""
 
     async def run_checked(**arguments):
         contexts = []
@@ -24,7 +44,8 @@ def run_in_loop(test):
 
     @functools.wraps(test)
     def run_test(**arguments):
-        uvloop.run(run_checked(**arguments))
+        with asyncio.Runner(loop_factory=create_loop) as runner:
+            runner.run(run_checked(**arguments))
 
     return run_test
 

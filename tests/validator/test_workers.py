@@ -79,6 +79,7 @@ def test_only_a_large_district_with_idle_cores_has_workers(
     assert workers.choose_worker_count(site_count, committee, 0) == expected_count
 
 
+@pytest.mark.district
 @run_in_loop
 async def test_sites_bid_again_after_all_relay_processes_were_killed(district):
     async with district:
