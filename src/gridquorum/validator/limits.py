@@ -68,7 +68,7 @@ _COSTS: Final[dict[type[Record], _Cost]] = {
     **dict.fromkeys((Dispute, Ruling), _Cost(100_000, 20)),
     **dict.fromkeys((PaymentBatch, UtilityInvoice), _Cost(500_000, 100)),
     **dict.fromkeys((Proposal, ProposalApproval), _Cost(1_000_000, 500)),
-    **dict.fromkeys((MeterService, MeteredService), _Cost(300_000, 150)),
+    **dict.fromkeys((MeterService, MeteredService), _Cost(300_000, 175)),
 }
 
 
