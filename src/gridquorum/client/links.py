@@ -8,7 +8,7 @@ from typing import Final, Protocol
 
 from gridquorum.network import Connection, ConnectionLimits, Dialer, SystemClock
 from gridquorum.network.tcp import MAX_ROUND_TRIP_S
-from gridquorum.protocol.client_messages import ServerMessage
+from gridquorum.protocol.client_messages import Postponement, ServerMessage
 from gridquorum.protocol.encoding import PublicKey, get_decoder
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.keys import SigningKey
@@ -177,8 +177,12 @@ class Links:
         self._handler.handle_disconnect(validator)
 
     def receive_frame(self, validator: int, frame: bytes) -> None:
+        """A postponed connection counts as closed, but its dialer waits until the validator closes it."""
         try:
-            self._handler.handle_message(validator, _decode_message(frame))
+            if not isinstance(message := _decode_message(frame), Postponement):
+                self._handler.handle_message(validator, message)
+            elif connection := self.connections.get(validator):
+                self.remove_connection(validator, connection)
         except (DecodeError, VerificationError) as error:
             self.invalid_counts[validator] += 1
             if self.invalid_counts[validator] == 1:
@@ -243,7 +247,10 @@ class _ValidatorHandler:
         self._links.add_connection(self._validator, connection)
 
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
-        self._links.receive_frame(self._validator, frame)
+        if self._links.connections.get(self._validator) is connection:
+            self._links.receive_frame(self._validator, frame)
+        else:
+            connection.close()
 
     def handle_disconnect(self, connection: Connection) -> None:
         self._links.remove_connection(self._validator, connection)

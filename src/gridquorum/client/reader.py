@@ -15,6 +15,7 @@ from gridquorum.client.verifying_reader import ReadError, VerifyingReader
 from gridquorum.network import Connection, ConnectionLimits, ConnectTimeoutError, HandshakeError, connect
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import (
+    Postponement,
     Query,
     Read,
     ReadFailure,
@@ -53,6 +54,7 @@ _PER_SITE_QUERIES: Final = (Query.BLOCK, Query.SCHEDULE, Query.OWN_ENTRIES, Quer
 
 _decode_answer: Final = get_decoder(ReadResult | StatusReport | ReadFailure)
 _WITNESS_REQUEST_START: Final = encode(WitnessRequest(b"", 0, 0))[:2]
+_POSTPONEMENT: Final = encode(Postponement())
 
 AnswerT = TypeVar("AnswerT", ReadResult, StatusReport)
 
@@ -218,6 +220,8 @@ class ReadSession:
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         if frame.startswith(_WITNESS_REQUEST_START):
             self._answer_witness_request(connection, decode(frame, WitnessRequest))
+        elif frame == _POSTPONEMENT:
+            connection.close()
         else:
             self.handle_answer(connection, frame)
 

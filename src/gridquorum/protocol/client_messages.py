@@ -228,7 +228,7 @@ class StatusReport(Record, frozen=True, tag=5):
 
 
 class WitnessRequest(Record, frozen=True, tag=7):
-    """The only message of a validator that does not serve yet. It closes the connection after the answer."""
+    """From a validator that does not serve yet, which closes or postpones the connection after the answer."""
 
     nonce: Digest
     epoch: Counter
@@ -236,6 +236,18 @@ class WitnessRequest(Record, frozen=True, tag=7):
     height: Counter
 
 
+class Postponement(Record, frozen=True, tag=8):
+    """The validator is catching up. It ignores this connection, and closes it once it can serve."""
+
+
 ServerMessage = (
-    Update | EarlyRequest | Refusal | Discard | ReadResult | ReadFailure | StatusReport | WitnessRequest
+    Update
+    | EarlyRequest
+    | Refusal
+    | Discard
+    | ReadResult
+    | ReadFailure
+    | StatusReport
+    | WitnessRequest
+    | Postponement
 )

@@ -24,6 +24,7 @@ from gridquorum.protocol.client_messages import (
 from gridquorum.protocol.encoding import PublicKey, encode
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.throttle import ClientThrottle, compute_frame_cost_s, measure_cpu_s
+from gridquorum.validator.hosting.waiting_clients import WaitingClients
 from gridquorum.validator.node import Node
 
 CLIENT_LIMITS: Final = network.ConnectionLimits(
@@ -71,6 +72,7 @@ class ClientLinks:
         self._node = node
         reserved_count = RESERVED_DESCRIPTOR_COUNT + MAX_CONNECTIONS_PER_KEY * len(node.genesis.validators)
         self._max_connection_count = divide_descriptors()[1] - reserved_count
+        self.waiting = WaitingClients(node, self._max_connection_count)
         self._connection_counts: Counter[PublicKey] = Counter()
         # Those that were opened while their key had another.
         self._extra_connections: dict[Connection, None] = {}
@@ -136,7 +138,9 @@ class ClientLinks:
 
     def handle_connect(self, connection: Connection) -> None:
         key = connection.remote_key
-        if self._node.may_admit(key) and self._is_member(key) and self._try_making_room(key):
+        if not self._node.may_admit(key):
+            self.waiting.postpone(connection)
+        elif self._is_member(key) and self._try_making_room(key):
             self.connections.add(connection)
             if self._connection_counts[key]:
                 self._extra_connections[connection] = None
@@ -178,6 +182,7 @@ class ClientLinks:
             self._buffer_limit.remove(connection)
             self._queued_updates.pop(connection, None)
             self._throttle.excess.discard(connection.remote_key, (connection, Update))
+        self.waiting.discard(connection)
         self._node.clients.disconnect(connection)
 
     def _admit_frame(self, connection: Connection) -> None:
@@ -218,7 +223,7 @@ class ClientLinks:
 
     def _try_making_room(self, key: PublicKey) -> bool:
         """At the limit, a key's first connection replaces another key's extra one."""
-        if len(self.connections) < self._max_connection_count:
+        if len(self.connections) + len(self.waiting) < self._max_connection_count:
             return True
         if self._connection_counts[key] or not self._extra_connections:
             return False

@@ -114,7 +114,7 @@ class ValidatorProcess:
         self._stepper = stepper = Stepper(self._step, clock)
         self.peer_links = PeerLinks(node, signing_key, committee, stepper, traffic, self.receive_from_peer)
         self.client_links = ClientLinks(node, stepper, traffic, self.receive_from_client)
-        self._witness_links = WitnessLinks(node, stepper)
+        self._witness_links = WitnessLinks(node, stepper, self.client_links.waiting)
         self.health = HealthTracker(node)
         self.is_listening = asyncio.Event()
         self.port_probe = PortProbe(node, signing_key, self.health)
@@ -257,6 +257,7 @@ class ValidatorProcess:
     def _step(self) -> float:
         if not self.node.recovery.is_ready:
             self.client_links.close_connections()
+        self.client_links.waiting.release_if_due()
         wake_ms = self.node.step()
         # Input is read after each job. A slow validator may find that the others need no vote of it.
         if self._perform_effects():
@@ -266,6 +267,7 @@ class ValidatorProcess:
         if self._known_epochs is not self.node.handovers.epochs:
             self._known_epochs = self.node.handovers.epochs
             self.peer_links.connect_committee()
+            self.client_links.waiting.release()
             # The successors can connect only from now on.
             self.port_probe.restart_greeting_timeout()
         return wake_ms

@@ -8,6 +8,7 @@ from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import ClientMessage, WitnessAnswer
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.validator.hosting.stepper import Stepper
+from gridquorum.validator.hosting.waiting_clients import WaitingClients
 from gridquorum.validator.limits import MIN_WITNESS_FRAME_BYTES
 from gridquorum.validator.node import Node
 
@@ -25,8 +26,8 @@ _decode_message: Final = get_decoder(ClientMessage)
 
 
 class WitnessLinks:
-    def __init__(self, node: Node, stepper: Stepper) -> None:
-        self._node, self._stepper = node, stepper
+    def __init__(self, node: Node, stepper: Stepper, waiting: WaitingClients) -> None:
+        self._node, self._stepper, self._waiting = node, stepper, waiting
         self._timeouts: dict[Connection, asyncio.TimerHandle] = {}
 
     def authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
@@ -40,11 +41,19 @@ class WitnessLinks:
 
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         """The client sends its other messages again on its next connection."""
+        if connection not in self._timeouts:
+            return
         if isinstance(message := _decode_message(frame), WitnessAnswer) and self._stepper.is_running:
             self._stepper.queue_step()
             self._node.receive_from_client(connection, message)
-            connection.close()
+            self._timeouts.pop(connection).cancel()
+            # A witness that has only shown the end of an epoch must be asked again.
+            if message.epoch < self._node.witnesses.known_epoch:
+                connection.close()
+            else:
+                self._waiting.postpone(connection)
 
     def handle_disconnect(self, connection: Connection) -> None:
         if timeout := self._timeouts.pop(connection, None):
             timeout.cancel()
+        self._waiting.discard(connection)
