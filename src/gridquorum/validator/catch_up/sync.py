@@ -178,8 +178,8 @@ class CatchUp:
             candidates = self._peers.list_connected()
         is_continuing = self._was_useful and is_certain
         if candidates and (is_continuing or timer.has_passed(self._lacking_since_ms + delay_ms)):
-            # Peers that withhold their votes would withhold the answer too.
-            if is_certain and not (self._failure_count or is_continuing):
+            # Peers that withhold their votes would withhold the answer too. Any peer may serve a long fetch.
+            if is_certain and not (self._failure_count or (is_continuing and self._was_page_full)):
                 candidates = self._peers.list_latest_voters()
             candidates = [peer for peer in candidates if peer not in down_peers] or candidates
             peer = self._rotation.select(candidates, keep_current=self._was_useful and self._is_source_fast())
