@@ -6,6 +6,8 @@
 
 **Fix.** A status says that a witness has answered in the last 2 s, and a peer that has the sender's proofs starts its 8 s from that. A serving validator asks its connected clients every 2 s while a peer waits and at most `f` validators are past the wait.
 
+**A later find.** A simulator test failed after its random draws had changed: a client that connected just after such a request waited for the next, so the quorum resumed after 11 s. A client is now also asked at its first message.
+
 **Options.** Having each witness dial all validators would keep every answer direct, but triples the handshakes after each outage of a large district.
 
 **Cost.** A dishonest validator can start the 8 s, as any member could already with its site's key. From 1,000 sites on, an agent redials less often, so a lone one may still answer late.

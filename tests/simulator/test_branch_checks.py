@@ -14,7 +14,7 @@ def test_branch_check_of_height_0_gets_no_answer_but_witness_requests(create_clu
     host, client = cluster.hosts[0], mock.Mock(remote_key=b"")
     host.send_to_client = send_to_client = mock.Mock()
     host.node.receive_from_client(client, BranchCheck(0))
-    host.node.clients.ask_witnesses(request := host.node.witnesses.create_request())
+    host.node.clients.ask_witnesses(request := host.node.witnesses.create_request(), 0.0)
     host.perform_effects()
     assert [call.args[1] for call in send_to_client.call_args_list if call.args[0] is client] == [request]
 

@@ -293,10 +293,17 @@ def test_proof_that_one_validator_gets_stops_all(create_cluster):
     roll_back(cluster, restored := cluster.hosts[1:])
     cluster.scheduler.run_for(WITNESS_TIMEOUT_MS / 2)
     gate, site = restored[0].node.witnesses, cluster.sites[1]
-    gate.receive_answer(site.key.public_key, site.witness.answer_witness_request(gate.create_request()), 0)
+    answer, height = site.witness.answer_witness_request(gate.create_request()), cluster.ledger.height
+    gate.receive_answer(site.key.public_key, answer, 0)
     cluster.start_next_interval()
     cluster.scheduler.run_for(20_000)
-    assert all(host.node.recovery.has_lost_votes for host in restored)
+    # Any other validator cannot tell a rollback from a lag.
+    signers = [host for host in restored if host.index in answer.proof.certificate.signers]
+    assert len(signers) >= 2 and all(host.node.recovery.has_lost_votes for host in signers)
+    assert all(
+        host.node.witnesses.witnessed_height >= answer.proof.header.context.height for host in restored
+    )
+    assert cluster.ledger.height == height
 
 
 def test_rollback_across_a_handover_is_shown_by_the_handover(create_cluster):

@@ -7,6 +7,7 @@ from typing import Final
 from gridquorum import market
 from gridquorum.protocol.access import find_own_site
 from gridquorum.protocol.client_messages import (
+    WITNESS_REQUEST_INTERVAL_MS,
     BranchCheck,
     ClientMessage,
     Discard,
@@ -120,10 +121,15 @@ class ClientService:
                     answer_read(message, client.remote_key, self._store, state.roster, self._documents),
                 )
 
-    def ask_witnesses(self, request: WitnessRequest) -> None:
-        for client, session in self._sessions.items():
-            if not session.has_only_read:
-                self._outbox.send_to_client(client, request)
+    def ask_witnesses(self, request: WitnessRequest, now_ms: float) -> None:
+        for client in self._sessions:
+            self.ask_witness(client, request, now_ms)
+
+    def ask_witness(self, client: Client, request: WitnessRequest, now_ms: float) -> None:
+        session = self._sessions[client]
+        if not session.has_only_read and now_ms >= session.next_witness_request_ms:
+            session.next_witness_request_ms = now_ms + WITNESS_REQUEST_INTERVAL_MS
+            self._outbox.send_to_client(client, request)
 
     def refuse_entry(self, client: Client, digest: Digest) -> None:
         self._outbox.send_to_client(client, Refusal(digest, "this key has submitted too many entries; retry"))

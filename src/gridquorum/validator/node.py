@@ -263,6 +263,9 @@ class Node:
                 raise DecodeError(f"no correct witness gives this answer: {error}") from error
             return
         self.clients.receive(client, message)
+        # A client that has connected since the latest request must not wait for the next.
+        if self.witnesses.is_asking_for_peers(now_ms):
+            self.clients.ask_witness(client, self.witnesses.create_request(), now_ms)
         if isinstance(message, Submit):
             self._intake.receive_entry(client, message)
 
@@ -355,7 +358,7 @@ class Node:
         self._follow_recovery(timer)
         self.witnesses.step(timer)
         if request := self.witnesses.take_request_for_peers(timer):
-            self.clients.ask_witnesses(request)
+            self.clients.ask_witnesses(request, timer.now_ms)
         self.pacemaker.max_wait_ms = self.limits.max_wait_ms
         self.leader_monitor.detect_down_peers(timer)
         self._advance_block(timer)

@@ -32,6 +32,8 @@ class Session:
     requested_solve: int | None = None
     # A reader would close its connection on a witness request.
     has_only_read: bool = True
+    # A client leaves a validator whose witness requests come too often.
+    next_witness_request_ms: float = float("-inf")
     # Of this client's unanswered BranchCheck.
     unchecked_height: int | None = None
     # The epoch up to which this client was sent the handovers.

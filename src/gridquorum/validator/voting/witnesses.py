@@ -97,14 +97,22 @@ class WitnessGate:
 
     def take_request_for_peers(self, timer: Timer) -> WitnessRequest | None:
         """Return one for the connected clients, while peers wait and too few validators can end that wait."""
-        if not self._recovery.is_ready or timer.now_ms < self._next_request_ms:
-            return None
-        peers = self._peers.by_index.values()
-        flags = [peer.status.has_heard_witnesses for peer in peers if peer.is_connected and peer.status]
-        if all(flags) or 1 + sum(flags) > self._simplex.committee.max_faulty:
+        if (
+            not self._recovery.is_ready
+            or timer.now_ms < self._next_request_ms
+            or not self._are_peers_waiting()
+        ):
             return None
         self._next_request_ms = timer.now_ms + WITNESS_REQUEST_INTERVAL_MS
         return self.create_request()
+
+    def is_asking_for_peers(self, now_ms: float) -> bool:
+        return now_ms < self._next_request_ms and self._are_peers_waiting()
+
+    def _are_peers_waiting(self) -> bool:
+        peers = self._peers.by_index.values()
+        flags = [peer.status.has_heard_witnesses for peer in peers if peer.is_connected and peer.status]
+        return not all(flags) and 1 + sum(flags) <= self._simplex.committee.max_faulty
 
     def receive_answer(self, key: PublicKey, answer: WitnessAnswer, now_ms: float) -> None:
         """Raises VerificationError. Any member's proof is taken, but only a witness's answer counts."""
