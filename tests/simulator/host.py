@@ -1,7 +1,7 @@
 """One validator's machine. It drives a Node as ValidatorProcess does, in virtual time."""
 
 from gridquorum.protocol.bulk_verification import NO_LANES
-from gridquorum.protocol.client_messages import ClientMessage
+from gridquorum.protocol.client_messages import ClientMessage, WitnessAnswer
 from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.votes import Vote
@@ -198,8 +198,12 @@ class Host:
                     raise CheckError(f"{self.name} refused an honest witness: {error}") from error
 
     def receive_from_client(self, session, frame):
-        if session in self.sessions:
-            self._handle_input(self.node.receive_from_client, session, decode_union(frame, ClientMessage))
+        if session not in self.sessions:
+            return
+        if isinstance(message := decode_union(frame, ClientMessage), WitnessAnswer):
+            self._receive_answer(self.node, session, frame)
+        else:
+            self._handle_input(self.node.receive_from_client, session, message)
 
     def close_session(self, session):
         if session in self.sessions:
