@@ -80,7 +80,7 @@ def check_rents(district, signed, positions, days, verdict):
             )
         for bill in day.bills:
             paid_micros = grid_micros[bill.site] * (not district.is_shared_limit(bill.site))
-            if district.sites[bill.site].is_grid_connection and bill.energies[0].late_wh:
+            if district.sites[bill.site].is_grid_connection and lines.get_amount(bill, lines.CORRECTION, 0):
                 # The rent in its late energy is of earlier days, and at most that energy's `correction`.
                 bound_micros = abs(lines.get_amount(bill, lines.CORRECTION, 0))
                 late_micros = lines.get_amount(bill, lines.RENT, 0) - paid_micros
