@@ -1,8 +1,8 @@
 # A credit range can cut a certified plan at a usual price
 
-**Found by:** `python -m tests.oracle.differential --max-sites 40`, in 2 of 4,800 solves from seeds 430001 and 440001, and in 4 of 4,327 recorded ones. District 7050 shows it without `--max-sites`, and district 5200015 with `--fault missing`, where a site's CHP fails and its heat is cut 16 kW below its fixed load.
+**Found by:** `python -m tests.oracle.differential --max-sites 40`, in 2 of 4,800 solves from seeds 430001 and 440001, and in 4 of 4,327 recorded ones. District 7050 shows it without `--max-sites`, and district 5200015 with `--fault missing`, where a site's CHP fails and its heat is cut 16 kW below its fixed load. In districts 5200089 and 5500167, a new site without credit is cut, and the first plan costs 36% more.
 
-**Symptom:** A certified plan costs 1% to 13% more than the optimum, and a price can be over 90% too low.
+**Symptom:** A certified plan costs up to 36% more than the optimum, and a price can be over 90% too low.
 
 | District and solve | The site's row | The optimum's | Price, and the optimum's |
 | --- | --- | --- | --- |

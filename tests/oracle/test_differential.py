@@ -168,6 +168,11 @@ def test_missed_rounds_do_not_end_the_test_of_swings():
     assert [verdict for verdict in run_district(314, 12, 40, "grid") if verdict.list_violations()] == []
 
 
+@mark_known_bug("journal/bugs/bug-sliding-sites-pass-certificate.md")
+def test_search_does_not_end_while_two_sites_slide_against_each_other():
+    assert [verdict for verdict in run_district(5300118, 11, 40) if verdict.list_violations()] == []
+
+
 def test_damping_does_not_deny_the_certificate_while_the_grid_connection_misses_rounds():
     verdicts = run_district(150006, 4, 40, "grid")
     assert [verdict for verdict in verdicts if verdict.list_violations() or not verdict.is_certified] == []
