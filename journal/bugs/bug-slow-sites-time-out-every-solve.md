@@ -20,6 +20,9 @@ All six mixes, with up to 9 s of delay, now get a first plan within seven minute
 
 **Still open:** A single solve can time out, since 60 s allow only ten answers of 6 s. That also happens if plant fails beside two large sites that take 0.9 s. In that trace the solve gave up its margins, a fallback and two shifts in turn, and each release began again from the last plan and took up to 14 s to reach the price limit. The next solve was published.
 
+Of seven small parks in which the tester of slow sites had found failures, four still had a timeout, and one of them, with three slow sites, had no plan for nine solves in a row. Two traces show further causes: each probe of an on/off repair costs a slow answer, and with rounds of 1 s a price takes 16 s to reach its limit before a repair or release begins.
+Beginning the search again when a detached site starts to pace a failing one changed no failure in 36 parks.
+
 **Cost:** A district whose solves time out keeps solving while its duality gap falls.
 
 **Tests:** `test_district_gets_a_first_plan_although_no_single_solve_has_enough_slow_answers` in `tests/market/test_slow_sites.py`. `test_first_solve_beside_several_large_slow_sites_is_published` is expected to fail.

@@ -330,6 +330,7 @@ class SiteTracker(Struct, frozen=True, dict=True):
             terms_rounds=np.where(is_revised, self.round, self.terms_rounds),
             arrival_rounds=self.arrival_rounds * ~is_revised,
             blocking_sites=(),
+            needs_each_answer=False,
             skipped_rounds=np.where(is_revised, self.round - 1, self.skipped_rounds),
             timeouts_ms=np.where(is_lagging, self.start_times_ms[-1] + RETURN_TIMEOUT_MS, self.timeouts_ms),
         )
