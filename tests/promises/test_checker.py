@@ -304,7 +304,8 @@ def test_false_entry_that_the_ledger_accepts(history, tag, change, text):
 def test_accepted_register_that_runs_backwards(history, monkeypatch):
     monkeypatch.setattr(wire.District, "is_entry_signed_by", lambda *_: True)
     verdict = judge_history(history, create_ledger=accept_entry(wire.READING_TAG, turn_register_back))
-    assert "moves a register" in verdict.violations["admitted"][-1]
+    # If the meter's next reading follows in the run, it has the same number, and is reported as a replay.
+    assert "moves a register" in verdict.violations["admitted"][0]
 
 
 def add_flag(*flag):
