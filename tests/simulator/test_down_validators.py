@@ -11,7 +11,7 @@ from gridquorum.client import Verifier
 from gridquorum.client.site_client import ROW_TIMEOUT_MS
 from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS
 from gridquorum.protocol.authenticators import TAG_SIZE, VOTE_TAG_SIZE, MacKey, find_attesters
-from gridquorum.protocol.client_messages import EarlyRequest, Update
+from gridquorum.protocol.client_messages import EarlyRequest, Update, WitnessRequest
 from gridquorum.validator.clients import MIN_RANKING_INTERVAL_MS
 from gridquorum.validator.messages import BatchMessage, BlockProposal, Status, SyncRequest, TaggedVote
 from gridquorum.validator.peers import STATUS_INTERVAL_MS
@@ -178,7 +178,8 @@ def test_site_gets_its_row_although_only_its_last_standby_is_honest(create_clust
             host = cluster.hosts[index]
 
             def send_to_client(session, message, send=host.send_to_client):
-                if session.remote_key != site.key.public_key or (message := rewrite(message)):
+                is_exempt = session.remote_key != site.key.public_key or type(message) is WitnessRequest
+                if is_exempt or (message := rewrite(message)):
                     send(session, message)
 
             host.send_to_client = send_to_client
