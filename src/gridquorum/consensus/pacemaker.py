@@ -78,6 +78,7 @@ class Pacemaker:
         # Since a block was last finalized well within `max_wait_ms`.
         self._timed_out_term_count = 0
         self._was_last_block_slow = False
+        self._term_start_ms = -inf
         # Of the open solve.
         self._last_block_ms = inf
         self._punctual_block_count = 0
@@ -214,8 +215,10 @@ class Pacemaker:
         """A term that ends for any other cause than a timeout says nothing about the timeouts."""
         has_timed_out = self.has_timed_out(now_ms)
         # Near the wait limit, a different f + 1 validators may time out in each term.
-        self._timed_out_term_count += has_timed_out or self._was_last_block_slow
-        self._was_last_block_slow = False
+        pending_ms = now_ms - max(self._last_block_ms, self._term_start_ms)
+        is_slow = self._was_last_block_slow or pending_ms > _SLOW_BLOCK_WAIT_SHARE * self.max_wait_ms
+        self._timed_out_term_count += has_timed_out or is_slow
+        self._was_last_block_slow, self._term_start_ms = False, now_ms
         if has_timed_out:
             self._failed_leaders.add(leader)
             self._punctual_block_count = 0
