@@ -48,6 +48,9 @@ class MutatingRelay(Host):
         links._move = move
         super().send_to_client(session, message)
 
+    def _receive_answer(self, node, session, frame):
+        """It may answer a mutated witness request, which is no fault of the client."""
+
 
 @pytest.fixture(scope="module")
 def cluster():
