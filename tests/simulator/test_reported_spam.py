@@ -10,7 +10,7 @@ from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.validator import limits
 from gridquorum.validator.batches import dissemination, selection
-from gridquorum.validator.messages import BatchMessage, Omission
+from gridquorum.validator.messages import BatchMessage, BlockProposal, Omission
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.scripting import record_messages
@@ -89,12 +89,18 @@ def test_faulty_relays_cannot_make_the_leader_send_more_than_they_do(
         if sender.index == 0 and isinstance(message, BatchMessage) and message.batch in batches
     ]
     assert len(served) <= holder_count * len(batches)
-    kept = [batch for block in list_blocks(cluster) for batch in block.batches]
-    is_expected = holder_count > cluster.committee.max_faulty
-    for batch in batches:
-        # The default quota may cut a batch, which then keeps its number.
-        numbers = [(item.relay, item.sequence) for item in kept if has_default_quota or item == batch]
-        assert numbers.count((batch.relay, batch.sequence)) == is_expected
+    is_expected, blocks = holder_count > cluster.committee.max_faulty, list_blocks(cluster)
+    proposals = {item.context: item for _, _, item in transmissions if isinstance(item, BlockProposal)}
+    named_digests, latest_sequence = [], -1
+    for block in filter(lambda item: item.header.context in proposals, blocks):
+        digests = proposals[block.header.context].batch_digests
+        named_digests += digests
+        for batch in filter(lambda item: item.digest in digests, batches):
+            # Once the default quota is spent, the filter discards the stale entries, even a whole batch.
+            is_stale = batch.entries[0].payload.sequence < latest_sequence
+            assert batch in block.batches or (has_default_quota and is_stale)
+            latest_sequence = max(latest_sequence, batch.entries[-1].payload.sequence)
+    assert [named_digests.count(batch.digest) for batch in batches] == [is_expected] * len(batches)
     assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
 
 
