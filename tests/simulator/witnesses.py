@@ -110,7 +110,13 @@ def roll_back_quorum(cluster, faults):
     # A joint recovery may then end a term with a finalized view, and only the witnesses prevent a fork.
     cluster.votes.may_end_any_term = has_adversaries
     restored = [cluster.hosts[seat] for seat in seats]
-    lose_disks(cluster, restored, {host: disk for host, disk in backups.items() if random.random() < 0.9})
+    backups = {host: disk for host, disk in backups.items() if random.random() < 0.9}
+    lose_disks(cluster, restored, backups)
+    # Only a Byzantine validator supplies the lost blocks without a greeting that shows the lost votes.
+    proofs = list(filter(None, (site.witness.highest_proof for site in cluster.sites)))
+    for host in backups if has_adversaries else ():
+        if any(host.index not in proof.certificate.signers for proof in proofs):
+            cluster.votes.record_hidden_rollback(host, backup_view)
     drop_messages(cluster, lambda sender, receiver, _: (sender in restored) != (receiver in restored))
     partition = cluster.network.conditions[-1]
     cluster.start_next_interval()

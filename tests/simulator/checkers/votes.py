@@ -21,6 +21,8 @@ class VoteChecker:
         self.suspected_hosts = set()
         # Set once the validators that have lost votes and the Byzantine ones are a quorum together.
         self.may_end_any_term = False
+        # By restored host, its lost statements, if a witness's proof and Byzantine peers may hide them all.
+        self._hidden_statements = {}
         self._cluster = cluster
         self._committee = cluster.committee
         # Not the committee's own figure, which is under test.
@@ -72,6 +74,11 @@ class VoteChecker:
             views = [view for _, view in self.statements[host.index]]
             term = self._committee.get_term(max(views, default=-1))
             self._forgotten_terms[host.index] = self._forgotten_terms_by_key[host.key.public_key] = term
+
+    def record_hidden_rollback(self, host, backup_view):
+        """Until `host` has seen a vote of its own above `backup_view`, it cannot tell that from a lag."""
+        statements = self.statements[host.index].values()
+        self._hidden_statements[host] = {item for item in statements if item.view > backup_view}
 
     def judge_rollback(self, host):
         """A validator that may vote where it has forgotten a vote counts as Byzantine from now on.
@@ -139,6 +146,7 @@ class VoteChecker:
         # A backup can restore a vote that was logged before the wipe, but never sent.
         is_restored = is_recovered and host.disk.was_wiped(vote.signature)
         is_forgotten = key[1] <= self._forgotten_terms_by_key.get(host.key.public_key, -1) and not is_restored
+        is_forgotten = is_forgotten and not self._is_rollback_hidden(host)
         if is_forgotten and not (statement.kind == VoteKind.NULLIFY and self._may_end_term(view)):
             return "in a term whose votes it has lost"
         if not host.disk.is_durable(vote.signature):
@@ -155,6 +163,10 @@ class VoteChecker:
             return None
         header, violation = self._casts.pop(vote.signature)
         return violation if header and host.disk.is_durable(encode(header)) else "without a durable block"
+
+    def _is_rollback_hidden(self, host):
+        seen_statements = (vote.statement for vote in host.node.simplex.tally.get_latest_votes(host.index))
+        return host in self._hidden_statements and self._hidden_statements[host].isdisjoint(seen_statements)
 
     def _may_end_term(self, view):
         """Whether too few are left to finalize `view` or a later one."""
