@@ -153,6 +153,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Testing
 
 - [Deterministic simulator](deterministic-simulator.md)
+- [The simulator's tests with other seeds](other-seeds.md)
 - [Simulated time](simulated-time.md)
 - [Fault campaigns on real processes](fault-campaigns.md)
 - [Checks that outlast a rewrite of the market](rule-checks.md)

@@ -1,13 +1,17 @@
 """Byzantine relays must not remove an honest leader or keep honest batches out."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from gridquorum.protocol.votes import Vote
 from gridquorum.validator.batches import pool
 from gridquorum.validator.batches.dissemination import MAX_FETCH_COUNT
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.messages import BatchMessage, BatchRequest, Omission
 from gridquorum.validator.timer import Timer
+from tests.known_bugs import mark_known_bug
 from tests.simulator.adversaries.batch_spammer import BatchSpammer
 from tests.simulator.adversaries.mac_splitter import MacSplitter
 from tests.simulator.adversaries.silent import Silent
@@ -16,13 +20,22 @@ from tests.simulator.scripting import drop_messages, record_messages, run_to_hei
 from tests.simulator.test_costly_blocks import EvidenceSpammer
 
 
-def check_first_leader_publishes(cluster, timeout_ms=4000):
-    # The clock jump would make a proposal that is under way too old for a vote.
+def start_interval_between_proposals(cluster, timeout_ms):
+    """The clock jump makes a proposal too old for a vote, until the leader's median of clocks has jumped."""
     leader = cluster.hosts[0].node
     wait_until(
         cluster, "no open proposal", timeout_ms, lambda: leader.chain.height and not leader.voter.has_proposal
     )
-    first_interval = cluster.start_next_interval()
+    first_interval, create_proposal = cluster.start_next_interval(), leader.proposer.create_proposal
+    jump_ms = cluster.scheduler.time_ms
+    leader.proposer.create_proposal = lambda timer: (
+        create_proposal(timer) if timer.time_ms > jump_ms - MAX_CLOCK_SKEW_MS // 2 else None
+    )
+    return first_interval
+
+
+def check_first_leader_publishes(cluster, timeout_ms=4000):
+    first_interval = start_interval_between_proposals(cluster, timeout_ms)
     wait_until(cluster, "a schedule", timeout_ms, lambda: first_interval in cluster.ledger.schedules)
     assert [row.round > 0 for row in cluster.ledger.schedules[first_interval]] == [
         site.key.public_key not in cluster.dishonest_keys for site in cluster.sites
@@ -67,6 +80,37 @@ def test_bid_that_passes_by_mac_at_some_validators_splits_nothing(create_cluster
     check_first_leader_publishes(cluster, timeout_ms=10_000)
     flags = [flag for header in cluster.ledger.headers.values() for flag in header.outcome.flags]
     assert {flag.site for flag in flags} == {3}
+
+
+@pytest.mark.parametrize(
+    "convinced_indexes",
+    [
+        pytest.param({0}, id="leader"),
+        pytest.param(
+            {1, 2},
+            id="followers",
+            marks=mark_known_bug("journal/bugs/bug-relay-shortens-followers-window.md"),
+        ),
+    ],
+)
+def test_bid_that_shortens_some_windows_does_not_replace_the_leader(create_cluster, convinced_indexes):
+    """With the forged bid half of the sites are in, which ends the window; without it that takes 0.5 s."""
+    cluster = create_cluster(site_count=4, adversaries={3: [MacSplitter]})
+    cluster.hosts[3].draw_convinced_validators = lambda: convinced_indexes
+    # The colluding site behaves in the first solve, while the sites connect.
+    forge_bid = vars(cluster.sites[3]).pop("submit_entry")
+    wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)
+    cluster.scheduler.run_for(1000)
+    assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
+    cluster.sites[3].submit_entry = forge_bid
+    for site in cluster.sites[1:3]:
+        site.submit_entry = partial(cluster.scheduler.call_later, 1000, site.submit_entry)
+    start_interval_between_proposals(cluster, 4000)
+    ledger = cluster.ledger
+    wait_until(cluster, "the solve opens", 4000, lambda: not cluster.is_idle)
+    height = ledger.height
+    wait_until(cluster, "its first round closes", 4000, lambda: ledger.height > height)
+    assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
 
 
 def test_relay_cannot_retract_a_mac_by_evicting_its_batch(create_cluster):

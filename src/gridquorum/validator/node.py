@@ -501,7 +501,9 @@ class Node:
         if self.executor.is_busy:
             return False
         if self.voter.execute_next(timer):
-            self.pacemaker.expect_block(timer.now_ms)
+            # The own wait for bids must not count against the leader.
+            if not self.voter.is_awaiting_bids(timer):
+                self.pacemaker.expect_block(timer.now_ms)
             return not self.executor.is_busy
         # A prediction would do the same checks, but keep the leader from proposing meanwhile.
         if not self._prechecker.has_work(collection):

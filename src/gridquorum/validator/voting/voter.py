@@ -177,6 +177,16 @@ class Voter:
             self._chain.append_to_log(digest)
             simplex.notarize(BlockId(context.view, digest), parent)
 
+    def is_awaiting_bids(self, timer: Timer) -> bool:
+        """Whether this view's proposal closes the round before the own window allows a vote for it."""
+        candidate = self._candidates[self._simplex.leader].get(self._simplex.view)
+        return (
+            candidate is not None
+            and candidate.batches is not None
+            and candidate.proposal.context.closes_round
+            and not self._may_close_round(candidate.batches, 0, timer)
+        )
+
     def has_stale_proposal(self, timer: Timer) -> bool:
         """Whether this view's proposal has become too old for the own vote, which a quorum may need."""
         simplex = self._simplex

@@ -1,0 +1,55 @@
+# The simulator's tests with other seeds
+
+**Problem.** Five tests were known to pass only by their seeds. A model ran them, and the random campaigns, with fresh ones, and traced each failure.
+
+**Method.** A fixture replaced the seed of `create_cluster`. Its first version patched another copy of `conftest`, so 480 runs passed with seed 0. Printing a draw showed that.
+
+## Campaigns
+`python -m tests.simulator`, before the changes below:
+
+| Options | Seeds | Failed |
+| --- | --- | --- |
+| `--validators 4` | 810000:810150 | 0 |
+| `--validators 7` | 820000:820050 | 0 |
+| `--witnesses --byzantine` | 830000:830050 | 830038 |
+| `--handover` | 840000:840050 | 0 |
+| `--validators 5 --lanes` | 850000:850040 | 0 |
+
+**Seed 830038 was the checker's error.** Three of four disks were rolled back, and the Byzantine validator supplied the lost blocks. The only certificate that validator 0 saw had the other three signatures, and no greeting showed a vote of its own.
+It could not tell that from a lag, and voted in the next view, which contradicted nothing. The two honest signers noticed their loss, so no quorum could form.
+The [promise](../docs/promises.md) excepts such a rollback, but that campaign's checker did not. It now excuses a vote in the forgotten term, and nothing else, while the validator has seen no lost vote of its own. That applies only beside adversaries, and if a witness's proof lacks its signature.
+
+## Scripted tests
+Seeds 1 to 40:
+
+| Test | Failed | Cause | Afterwards |
+| --- | --- | --- | --- |
+| `test_sync`, a snapshot below its own log | 0 | Its setup had already been corrected. | |
+| `test_costly_blocks`, padding | 0 | [Already fixed](bugs/bug-successor-inherits-padding.md) | |
+| `test_relay_attacks`, a bid that passes by MAC, with 4 and 7 validators | 5 of 80 | Three: the test's clock jump | 0 |
+| | | One: [a follower's own wait](bugs/bug-follower-blames-leader-for-own-wait.md) | 0 |
+| | | One: [windows that differ](bugs/bug-relay-shortens-followers-window.md), which is open | 1 of 80 |
+| `test_reported_spam`, three or four holders, with either quota | 5 of 160, all with three and the default | The test | 0 of those 40 |
+
+**The clock jump.** All clocks jump by 15 minutes at once, but a validator's time is a median, which follows only when its peers have reported. A leader that proposed 3 to 5 ms after the jump got no votes, and was replaced. The test now holds its proposal until its time has jumped.
+
+**The spam.** The faulty relays' batches hold one key's numbered entries. If a later batch reaches an earlier block, the overtaken entries are stale, and use the shared quota of 256 kB. After 67 of them the filter discards the rest, as it should, and so a whole batch vanished.
+The test looked for it in the stored block. It now requires that exactly one finalized proposal names each batch, and that the ledger keeps each whole unless it was overtaken.
+
+## Lossy links
+Seconds for 200 rounds, with 13 validators unless stated, and before the changes above. No seed failed.
+
+| Case of `test_lossy_links` | Seeds | Result | Limit |
+| --- | --- | --- | --- |
+| A bare quorum, with retransmissions after 200 ms | 100:124 | 43.9 to 50.9 | 60 |
+| ... after 80 ms, at 20 Mbit/s | 100:112 | 43.1 to 47.2 | 55 |
+| Mixed faults, scaled | 100:106 | 46.5 to 47.1 in four, 52.4 and 58.5 | 60 |
+| What signature checks add, with 4 validators | 100:106 | -0.4 to 3.8 | 4.4 |
+
+The 58.5 s leave little margin, and were not traced.
+
+## Ten paused validators
+One real re-solve [took 5.7 s](where-the-time-goes.md) with the next ten of 31 leaders paused. **That remains untraced.** The timing model does not show it: six such solves in a row, each starting as the previous ten resumed, took 1.3 to 1.7 s, with no timeout doubled.
+The model has no TCP, so it cannot show a link's timeout or a redial.
+
+A resumed relay's old bids [were in batches from before its pause](independent-check.md#the-relays-old-bids), which it cannot recall. They are rejected as `wrong_solve`, which is no violation. That was not run again.
