@@ -24,9 +24,10 @@ from gridquorum.market.credit.cases import flag_overdue_calls
 from gridquorum.market.credit.meter_cases import MAX_INCOMPLETE_INTERVAL_COUNT
 from gridquorum.market.membership.proposals import MAX_OPEN_APPROVALS_PER_OWNER
 from gridquorum.market.metering.retired_meters import RetiredMeter, compute_last_interval
+from gridquorum.market.settlement.interval_terms import GapRuling
 from gridquorum.market.settlement.open_days import get_delay_day_count, get_end_interval
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
-from gridquorum.protocol.changes import KeyReplacement, Proposal, SiteJoin
+from gridquorum.protocol.changes import MAX_FEEDER_COUNT, KeyReplacement, Proposal, SiteJoin
 from gridquorum.protocol.encoding import encode, encode_power_vector, encode_vector32
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.entry_table import EntryTable
@@ -37,6 +38,7 @@ from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MINUTE_MS, VECTOR_SHA
 from gridquorum.validator.batches.entry_costs import EntryCosts
 from gridquorum.validator.hosting.allocator import tune_allocator
 from gridquorum.validator.limits import Limits
+from tests.final_run.districts import District, record_intervals, start_ledger
 from tests.market.district import FIRST_INTERVAL, VALIDATOR_COUNT, create_key
 from tests.market.records import replace_nested
 from tests.membership.changing_district import QUORUM, create_meter_card, create_site_card
@@ -191,6 +193,30 @@ def time_rulings(district):
     )
 
 
+def time_final_rulings(district):
+    """Every site has a ruling in one interval. The run's steps are timed alone, in another district."""
+    site_count = district.site_count
+    for name, feeder_count in (("one feeder", 1), ("many feeders", min(site_count, MAX_FEEDER_COUNT))):
+        metered = District(0, site_count, feeder_count)
+        ledger = start_ledger(metered)
+        ledger.add_readings(metered.sign_all_readings())
+        rulings = [
+            GapRuling(node, Verdict.SITE_LIABLE, site)
+            if node % 2 == 0
+            else GapRuling(node, Verdict.DISMISSED)
+            for site, node in enumerate(metered.network.site_nodes[:site_count, 0].tolist())
+        ]
+        record_intervals(ledger, metered, 1)
+        record_intervals(ledger, metered, 2, rulings=rulings)
+        record_intervals(ledger, metered)
+        times_ms = []
+        while not ledger.summaries:
+            start_s = time.process_time()
+            ledger.advance_run()
+            times_ms.append(1000 * (time.process_time() - start_s))
+        district.slowest_blocks[f"final run, rulings, {name}"] = max(times_ms), 0, 0
+
+
 def time_readings(district):
     """The last ones span all intervals that can be open."""
     meters, days = range(len(district.digests)), district.state.settlement.days
@@ -291,6 +317,7 @@ SCENARIOS = (
     time_exchanges,
     time_silent_meters,
     time_rulings,
+    time_final_rulings,
     time_readings,
     time_retired_meters,
     time_dispersed_readings,

@@ -213,11 +213,11 @@ def _prepare_monitor(
         has_losses = (balances.signs < 0) & network.has_losses[level.meters]
         change_wh = balances.sum_meters(monitor.baseline_wh[gaps.GROSS] * has_losses) * change_ppm // PPM
         monitor = replace(monitor, baseline_residual_wh=monitor.baseline_residual_wh - change_wh)
-    for node in observation.ruled_nodes:
-        monitor = gaps.reset_balance(monitor, node)
+    if observation.ruled_nodes:
+        monitor = gaps.reset_balance(monitor, *set(observation.ruled_nodes))
     is_serviced = np.isin(level.meters, list(observation.serviced_meters))
-    for term in np.flatnonzero(is_serviced & monitor.baseline_wh[gaps.GROSS].any(1)).tolist():
-        monitor = gaps.allow_gain_change(monitor, int(level.nodes[term]), term, parameters)
+    if len(terms := np.flatnonzero(is_serviced & monitor.baseline_wh[gaps.GROSS].any(1))):
+        monitor = gaps.allow_gain_change(monitor, level.nodes[terms], terms, parameters)
     return monitor
 
 

@@ -24,7 +24,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import PPM
-from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.core.columns import BY_BALANCE_AND_MARKET, BY_METER_AND_MARKET
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
@@ -239,18 +239,21 @@ def compute_scale(total_wh: Int64Array, baseline_total_wh: Int64Array) -> Int64A
     return np.asarray(((total_wh << SCALE_BITS) // baseline_total_wh.clip(1)).clip(max=MAX_SCALE))
 
 
-def reset_balance(monitor: Monitor, balance: int) -> Monitor:
+def reset_balance(monitor: Monitor, *balances: int) -> Monitor:
     """Discard the evidence that a ruling has judged, including that of the interval in progress."""
-    is_reset = (np.arange(len(monitor.is_ruled)) == balance)[:, None]
+    is_reset = np.isin(np.arange(len(monitor.is_ruled)), balances)[:, None]
     return replace(
         monitor, baseline_counts=monitor.baseline_counts * ~is_reset, is_ruled=monitor.is_ruled | is_reset
     )
 
 
-def allow_gain_change(monitor: Monitor, balance: int, meter: int, parameters: MeteringParameters) -> Monitor:
+def allow_gain_change(
+    monitor: Monitor, balances: Int64Array, meters: Int64Array, parameters: MeteringParameters
+) -> Monitor:
     """A serviced meter may have another gain error. The rest of the baseline still holds."""
     slack_wh = monitor.baseline_slack_wh.copy()
-    slack_wh[:, balance] += monitor.baseline_wh[GROSS, meter] * 2 * parameters.meter_tolerance_ppm // PPM
+    errors_wh = monitor.baseline_wh[GROSS, meters] * 2 * parameters.meter_tolerance_ppm // PPM
+    slack_wh += sum_rows(errors_wh, balances, slack_wh.shape[1])
     return replace(monitor, baseline_slack_wh=slack_wh)
 
 

@@ -244,13 +244,15 @@ def _charge_intervals(
         is_in_doubt[[ruling.node for ruling in rulings]] = True
         due_rulings = select_due_rulings(network, energy, rulings)
         if index + 1 == day.window.billed_count:
-            new_rulings = [item for own in terms[: index + 1] for item in own.rulings if item in rulings]
+            waiting = set(rulings)
+            new_rulings = [item for own in terms[: index + 1] for item in own.rulings if item in waiting]
             suspense = carry_rulings(network, suspense, energy, new_rulings)
             due_rulings = list(rulings)
         gaps = settle_gaps(
             network, suspense, values, is_in_doubt, energy.gross_wh[sites], due_rulings, interval
         )
-        rulings = tuple(ruling for ruling in rulings if ruling not in due_rulings)
+        settled_nodes = {ruling.node for ruling in due_rulings}
+        rulings = tuple(ruling for ruling in rulings if ruling.node not in settled_nodes)
         rents_micros = trades.sum_lines(LineKind.RENT, (ELECTRICITY,))
         returned_micros = rents_micros + trades.sum_lines(LineKind.FEEDER_SHORTFALL, (ELECTRICITY,))
         utility, advances = record_imports(

@@ -4,8 +4,8 @@ A suspect may be honest, so a case asks it to pay nothing. It only blocks its pa
 gap. A ruling moves the money in the final run of its own day, so the liable site's block lasts until then.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
-from itertools import product
 
 import numpy as np
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from gridquorum.market.metering.installations import NEVER_MS
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.open_days import OpenDays, sum_open_gaps
+from gridquorum.market.settlement.restitutions import list_sharing_cases
 from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.cases import Verdict
@@ -51,12 +52,17 @@ def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clea
             blocks_micros[named_sites] = np.maximum(
                 blocks_micros[named_sites], old.deposits_micros[named_sites]
             )
+    restitutions = days.history.suspense.restitutions
     for terms in days.terms.values():
+        liable_sites: defaultdict[int, list[int]] = defaultdict(list)
         for ruling in terms.rulings:
             if ruling.verdict == Verdict.SITE_LIABLE and ruling.liable_site is not None:
-                block_gap([ruling.liable_site], ruling.node)
-        for liable, restitution in product(terms.liable_cases, days.history.suspense.restitutions):
-            if restitution.is_shared_by(liable):
+                liable_sites[ruling.node].append(ruling.liable_site)
+        for node, sites in liable_sites.items():
+            block_gap(sites, node)
+        sharing_cases = list_sharing_cases(restitutions, terms.liable_cases)
+        for restitution, liable_cases in zip(restitutions, sharing_cases, strict=True):
+            for liable in liable_cases:
                 blocks_micros[liable.site] += max(sum(restitution.amounts_micros), 0)
     holders = _list_former_holders(network, days)
     blocks_micros[holders] = np.maximum(blocks_micros[holders], old.deposits_micros[holders])

@@ -4,6 +4,7 @@ A ruling takes effect at once. Its restitution is kept, and is revised if anothe
 for the same gap, or if late energy explains a part of it.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Final
 
@@ -36,16 +37,25 @@ class Restitution(Record, frozen=True):
     # As in `GapRuling`.
     case_count: int
 
-    def is_shared_by(self, case: LiableCase) -> bool:
-        """Whether `case`, which is ruled later, was open when this was charged."""
-        return case.node == self.node and case.number <= self.case_count
-
     def compute_shares(self, site_count: int) -> Int64Array:
-        """No reading shows each liable site's part, so they share the amounts by their energy."""
         sites, shares_micros = np.array(self.liable_sites), np.zeros(site_count, np.int64)
-        weights_wh = read_rows(self.weights_wh, sites).clip(1)
-        shares_micros[sites] = sum(map(split_amount, self.amounts_micros, weights_wh.T))
+        shares_micros[sites] = split_liability(self.amounts_micros, read_rows(self.weights_wh, sites))
         return shares_micros
+
+
+def split_liability(amounts_micros: Sequence[int], weights_wh: Int64Array) -> Int64Array:
+    """No reading shows each liable site's part, so they share by `weights_wh`, by liable site and market."""
+    return np.asarray(sum(map(split_amount, amounts_micros, weights_wh.clip(1).T)))
+
+
+def list_sharing_cases(
+    restitutions: Sequence[Restitution], cases: Sequence[LiableCase]
+) -> list[list[LiableCase]]:
+    """Return by restitution those of `cases`, which are ruled later, that were open when it was charged."""
+    by_node: defaultdict[int, list[LiableCase]] = defaultdict(list)
+    for case in cases:
+        by_node[case.node].append(case)
+    return [[case for case in by_node[item.node] if case.number <= item.case_count] for item in restitutions]
 
 
 def select_recent(restitutions: Sequence[Restitution], interval: int) -> tuple[Restitution, ...]:
@@ -59,8 +69,8 @@ def add_liable_sites(
 ) -> tuple[Restitution, ...]:
     """Add the site of each of `cases` to the restitutions that were charged while it was open."""
     revised = []
-    for item in restitutions:
-        sites = {case.site for case in cases if item.is_shared_by(case)}
+    for item, sharing_cases in zip(restitutions, list_sharing_cases(restitutions, cases), strict=True):
+        sites = {case.site for case in sharing_cases}
         revised.append(replace(item, liable_sites=tuple(sorted({*item.liable_sites, *sites}))))
     return tuple(revised)
 

@@ -8,7 +8,8 @@ ruling takes effect with its next reading, or at the end of the day. In that cas
 settles the late energy and the rest of that gap, which therefore refund whoever has paid for the estimate.
 """
 
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -23,7 +24,12 @@ from gridquorum.market.metering.series import Series
 from gridquorum.market.settlement.amounts import split_amount
 from gridquorum.market.settlement.charges import GapValues
 from gridquorum.market.settlement.interval_terms import GapRuling
-from gridquorum.market.settlement.restitutions import Restitution, select_recent
+from gridquorum.market.settlement.restitutions import (
+    MAX_RESTITUTION_COUNT,
+    Restitution,
+    select_recent,
+    split_liability,
+)
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Verdict
@@ -65,6 +71,17 @@ class GapSettlement(NamedTuple):
     # By node and market: what the sites below it share as losses.
     losses_micros: Int64Array
     postings: list[Posting]
+
+
+class _ClosedGap(NamedTuple):
+    ruling: GapRuling
+    # Whether this is the node's first ruling in the interval. A later one has no sites.
+    is_first: bool
+    # By market.
+    amounts_micros: tuple[int, ...]
+    # The sites below the node in ascending order, and by market their energy while its gap was in doubt.
+    sites: Int64Array
+    weights_wh: Int64Array
 
 
 def select_due_rulings(
@@ -137,7 +154,8 @@ def settle_gaps(
     losses_micros = np.where(
         is_in_doubt[:, None], values.losses_micros, values.gaps_micros + old_micros - balances_micros
     )
-    postings, weights_wh, restitutions = [], None, list(old.restitutions)
+    postings: list[Posting] = []
+    weights_wh, restitutions = None, list(old.restitutions)
     nodes = np.flatnonzero(is_in_doubt).tolist()
     first_intervals = {node: old.first_intervals.get(node, interval) for node in nodes}
     if is_in_doubt.any():
@@ -152,24 +170,12 @@ def settle_gaps(
             weights_wh[: len(is_old)] = np.take_along_axis(old.weights_wh, old_indexes, 2) * is_old
         weights_wh += (gross_wh * network.is_member[:, None])[..., None]
         weights_wh *= is_in_doubt[paths] & (paths >= 0)
-        for ruling in rulings:
-            is_below, parent = paths == ruling.node, network.parents[ruling.node]
-            amounts_micros, energy_wh = balances_micros[ruling.node].tolist(), (weights_wh * is_below).sum(2)
-            intervals = range(first_intervals.pop(ruling.node, interval), interval + 1)
-            if ruling.verdict == Verdict.DISMISSED:
-                # The balancing pool takes what no site is charged.
-                shares_micros = sum(map(split_amount, amounts_micros, energy_wh.T))
-                postings.append(Posting(LineKind.FEEDER_LOSS, None, np.asarray(shares_micros)))
-            elif ruling.verdict == Verdict.SITE_LIABLE and any(amounts_micros):
-                restitutions.append(
-                    _create_restitution(ruling, rulings, intervals, amounts_micros, energy_wh)
-                )
-                shares_micros = restitutions[-1].compute_shares(network.site_count)
-                postings.append(Posting(LineKind.RESTITUTION, None, shares_micros))
-            elif ruling.verdict == Verdict.CHECK_METER_FALSE and ruling.node != ROOT:
-                # That energy never existed, so it cancels the opposite gap of the balance above.
-                balances_micros[parent] += balances_micros[ruling.node]
-            balances_micros[ruling.node], weights_wh[is_below] = 0, 0
+        if rulings:
+            gaps = _close_gaps(network, paths, balances_micros, weights_wh, rulings)
+            postings, new_restitutions = _charge_gaps(network, gaps, rulings, first_intervals, interval)
+            restitutions += new_restitutions
+            for gap in gaps:
+                first_intervals.pop(gap.ruling.node, None)
     # The district's gap is part of what the other lines leave over.
     losses_micros[ROOT] = 0
     accounts = replace(
@@ -210,23 +216,80 @@ def _list_paths(network: MeterNetwork) -> Int64Array:
     return np.stack(nodes, 2)
 
 
-def _create_restitution(
-    ruling: GapRuling,
-    rulings: Sequence[GapRuling],
-    intervals: range,
-    amounts_micros: Sequence[int],
+def _close_gaps(
+    network: MeterNetwork,
+    paths: Int64Array,
+    balances_micros: Int64Array,
     weights_wh: Int64Array,
-) -> Restitution:
-    """All sites that `rulings` make liable for the gap of `ruling` share it."""
-    sites = {
-        item.liable_site for item in rulings if (item.node, item.verdict) == (ruling.node, ruling.verdict)
-    }
-    return Restitution(
-        ruling.node,
-        intervals.stop if intervals.start == UNKNOWN_INTERVAL else intervals.start,
-        intervals.stop,
-        tuple(amounts_micros),
-        pack_table(weights_wh),
-        tuple(sorted(site for site in sites if site is not None)),
-        ruling.case_count,
-    )
+    rulings: Sequence[GapRuling],
+) -> list[_ClosedGap]:
+    """Set the ruled nodes' `balances_micros` and `weights_wh` to 0, and return what they had.
+
+    Only a node's first ruling reads its sites. A later one has what a child's ruling has moved there since.
+    """
+    site_count = network.site_count
+    keys = np.unique(paths * site_count + np.arange(site_count)[:, None, None])
+    starts = np.searchsorted(keys, np.arange(network.node_count + 1) * site_count).tolist()
+    gaps, closed_nodes = [], set()
+    for ruling in rulings:
+        node, amounts_micros = ruling.node, tuple(balances_micros[ruling.node].tolist())
+        is_first = node not in closed_nodes
+        if not (is_first or any(amounts_micros)):
+            continue
+        sites = keys[starts[node] : starts[node + is_first]] % site_count
+        own_wh = (weights_wh[sites] * (paths[sites] == node)).sum(2)
+        gaps.append(_ClosedGap(ruling, is_first, amounts_micros, sites, own_wh))
+        if ruling.verdict == Verdict.CHECK_METER_FALSE and node != ROOT:
+            # That energy never existed, so it cancels the opposite gap of the balance above.
+            balances_micros[network.parents[node]] += balances_micros[node]
+        balances_micros[node] = 0
+        closed_nodes.add(node)
+    weights_wh[np.isin(paths, list(closed_nodes))] = 0
+    return gaps
+
+
+def _charge_gaps(
+    network: MeterNetwork,
+    gaps: Sequence[_ClosedGap],
+    rulings: Sequence[GapRuling],
+    first_intervals: Mapping[int, int],
+    interval: int,
+) -> tuple[list[Posting], list[Restitution]]:
+    """All sites that `rulings` make liable for one node's gap share it."""
+    liable_sites: defaultdict[int, set[int]] = defaultdict(set)
+    for ruling in rulings:
+        if ruling.verdict == Verdict.SITE_LIABLE and ruling.liable_site is not None:
+            liable_sites[ruling.node].add(ruling.liable_site)
+    losses_micros, restituted_micros = np.zeros((2, network.site_count), np.int64)
+    weights_wh, restitutions = np.zeros((network.site_count, MARKET_COUNT), np.int64), []
+    liable_gaps = []
+    for gap in gaps:
+        if gap.ruling.verdict == Verdict.DISMISSED:
+            # The balancing pool takes what no site is charged.
+            losses_micros[gap.sites] += sum(map(split_amount, gap.amounts_micros, gap.weights_wh.T))
+        elif gap.ruling.verdict == Verdict.SITE_LIABLE and any(gap.amounts_micros):
+            liable_gaps.append(gap)
+    for index, gap in enumerate(liable_gaps):
+        node, sites = gap.ruling.node, sorted(liable_sites[gap.ruling.node])
+        weights_wh[gap.sites] = gap.weights_wh
+        restituted_micros[sites] += split_liability(gap.amounts_micros, weights_wh[sites])
+        # Packing the weights reads all sites, and `select_recent` would drop an earlier record.
+        if index >= len(liable_gaps) - MAX_RESTITUTION_COUNT:
+            first_interval = first_intervals.get(node, interval) if gap.is_first else interval
+            restitutions.append(
+                Restitution(
+                    node,
+                    interval + 1 if first_interval == UNKNOWN_INTERVAL else first_interval,
+                    interval + 1,
+                    gap.amounts_micros,
+                    pack_table(weights_wh),
+                    tuple(sites),
+                    gap.ruling.case_count,
+                )
+            )
+        weights_wh[gap.sites] = 0
+    postings = [
+        Posting(LineKind.FEEDER_LOSS, None, losses_micros),
+        Posting(LineKind.RESTITUTION, None, restituted_micros),
+    ]
+    return postings, restitutions
