@@ -8,7 +8,7 @@ import pytest
 
 from gridquorum.cli.read import _read_members
 from gridquorum.client import Reader, ReadError, Verifier
-from gridquorum.client.monitor import DistrictMonitor
+from gridquorum.client.monitor import DistrictMonitor, _Sample
 from gridquorum.client.reader import STATUS_TIMEOUT_S
 from gridquorum.network import SystemClock
 from gridquorum.network.connection import TlsConnection
@@ -44,6 +44,45 @@ async def test_distant_validators_are_a_quorum(monkeypatch, tmp_path):
     monitor = DistrictMonitor(Verifier(cluster.genesis), AUDITOR_KEY, clock, tmp_path / "clock")
     await monitor.poll_validators()
     assert "no_quorum" not in [problem.code for problem in monitor.list_problems()]
+
+
+@run_in_loop
+async def test_poll_without_a_quorum_dials_all_validators_at_once(monkeypatch, tmp_path):
+    cluster, events = await start_cluster(), []
+
+    async def refuse_connection(reader, validator):
+        events.append("dialed")
+        await asyncio.sleep(0)
+        events.append("refused")
+        raise ReadError("refused")
+
+    monkeypatch.setattr(Reader, "open_connection", refuse_connection)
+    monitor = DistrictMonitor(Verifier(cluster.genesis), AUDITOR_KEY, SystemClock(), tmp_path / "clock")
+    await monitor.poll_validators()
+    assert "no_quorum" in [problem.code for problem in monitor.list_problems()]
+    events.clear()
+    await monitor.poll_validators()
+    assert events == ["dialed"] * 4 + ["refused"] * 4
+
+
+@run_in_loop
+async def test_outage_that_ends_before_the_slowest_answer_is_not_reported(monkeypatch, tmp_path):
+    cluster, clock, failed, is_retried = await start_cluster(), SystemClock(), set(), asyncio.Event()
+
+    async def read_sample(monitor, reader, validator):
+        """Validator 0 is slow, and each other one fails once."""
+        if validator == 0:
+            await asyncio.wait_for(is_retried.wait(), 10)
+        elif validator not in failed:
+            return failed.add(validator)
+        is_retried.set()
+        return _Sample(0, 0, LedgerStatus(clock.get_time_ms()))
+
+    monkeypatch.setattr("gridquorum.client.monitor.MIN_POLL_INTERVAL_MS", 10)
+    monkeypatch.setattr(DistrictMonitor, "_read_sample", read_sample)
+    monitor = DistrictMonitor(Verifier(cluster.genesis), AUDITOR_KEY, clock, tmp_path / "clock")
+    with closing(Reader(monitor.verifier, AUDITOR_KEY)) as reader:
+        assert len(await monitor._read_samples(reader)) == 4
 
 
 @run_in_loop

@@ -17,7 +17,7 @@ from gridquorum.client.verifying_reader import ReadError
 from gridquorum.config.durable_files import ignore_full_disk
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS, GuardedClock
 from gridquorum.health.ledger import diagnose_district, list_ledger_codes
-from gridquorum.health.problems import Problem, ProblemLog
+from gridquorum.health.problems import Problem, ProblemCode, ProblemLog
 from gridquorum.network import Clock
 from gridquorum.protocol.client_messages import LedgerStatus, StatusReport
 from gridquorum.protocol.keys import SigningKey
@@ -127,10 +127,11 @@ class DistrictMonitor:
         while True:
             due_ms = max(poll_ms, healthy_poll_ms) if self._is_healthy() else poll_ms
             if self.get_monotonic_ms() >= due_ms or not self.is_time_checked:
+                start_ms = self.get_monotonic_ms()
                 await self.poll_validators()
                 site_count = self.verifier.site_count * self._has_reached_validator
                 interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * site_count)
-                poll_ms = self.get_monotonic_ms() + interval_ms * random.uniform(0.5, 1)
+                poll_ms = start_ms + interval_ms * random.uniform(0.5, 1)
                 healthy_poll_ms = self.get_monotonic_ms() + HEALTHY_POLL_INTERVAL_MS * random.uniform(0.5, 1)
             if self._district_offset_ms is not None:
                 self._local.confirm_wall_clock([self.get_time_ms()])
@@ -144,10 +145,13 @@ class DistrictMonitor:
     async def poll_validators(self) -> None:
         """Call once before the time is first used, in case this machine has started on a wrong clock."""
         self._poll_count += 1
+        # No single answer can show a quorum, and a client's validator may have contradicted a problem.
+        codes = [item.code for item in self._district_problems]
+        asks_all = ProblemCode.NO_QUORUM in codes or (codes and self._is_contradicted)
         self._is_contradicted = False
         size, local_offset_ms = self.verifier.committee.size, self._get_local_offset_ms()
         with closing(Reader(self.verifier, self._key)) as reader:
-            sample = await self._read_sample(reader, random.randrange(size))
+            sample = None if asks_all else await self._read_sample(reader, random.randrange(size))
             may_be_corrected = self._district_offset_ms is not None and not self.is_time_checked
             is_refresh_due = self._district_problems and self._poll_count % REFRESH_POLL_COUNT == 0
             is_due = may_be_corrected or is_refresh_due or self._is_confirmation_awaited
@@ -169,7 +173,7 @@ class DistrictMonitor:
     async def _read_samples(self, reader: Reader) -> list[_Sample]:
         """The validators that do not answer may have been replaced since the latest verified header."""
         committee = self.verifier.committee
-        samples = await asyncio.gather(*(self._read_sample(reader, index) for index in range(committee.size)))
+        samples = await self._ask_all_validators(reader)
         answering = [index for index, sample in enumerate(samples) if sample]
         if 0 < len(answering) < committee.quorum:
             with suppress(ReadError):
@@ -177,6 +181,21 @@ class DistrictMonitor:
             if self.verifier.committee.epoch > committee.epoch:
                 return await self._read_samples(reader)
         return [sample for sample in samples if sample]
+
+    async def _ask_all_validators(self, reader: Reader) -> list[_Sample | None]:
+        """On a slow link an answer takes so long that an earlier failure is outdated, so that is retried."""
+        committee = self.verifier.committee
+        reads = [asyncio.create_task(self._read_sample(reader, index)) for index in range(committee.size)]
+        first_reads = tuple(reads)
+        try:
+            while (await asyncio.wait(first_reads, timeout=MIN_POLL_INTERVAL_MS / 1000))[1]:
+                failed = [index for index, read in enumerate(reads) if read.done() and not read.result()]
+                for index in failed if committee.size - len(failed) < committee.quorum else ():
+                    reads[index] = asyncio.create_task(self._read_sample(reader, index))
+            return await asyncio.gather(*reads)
+        finally:
+            for read in reads:
+                read.cancel()
 
     def _get_local_offset_ms(self) -> float:
         return self._local.get_time_ms() - self.get_monotonic_ms()
