@@ -4,7 +4,7 @@
 
 **How it shows.** With all 42,000 meters exchanged, each further block with a change takes about a second.
 
-**Cause.** The roster document has every change since the founding. A header's capped prices have no limit of their own either, which no test shows.
+**Cause.** The roster document has every change since the founding.
 
 **Still open.** No fix was tried. Readers would have to follow a chain of documents.
 

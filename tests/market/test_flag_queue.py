@@ -65,7 +65,7 @@ def test_reader_of_bounded_headers_finds_exactly_the_open_cases(seed):
 
 
 @pytest.mark.parametrize("site_count", [4000, 40_000])
-def test_flags_and_rejections_of_a_full_block_fit_a_witness_frame(site_count):
+def test_flags_and_rejections_of_a_full_block_take_32_bytes_per_site_at_most(site_count):
     limits, findings, generator = Limits(site_count, 31), Findings(), random.Random(0)
     numbers = tuple((name, 1 << 60) for name in ("register", "base_wh", "refused_wh", "next_wh"))
     flags = [
@@ -80,8 +80,7 @@ def test_flags_and_rejections_of_a_full_block_fit_a_witness_frame(site_count):
         for index in range(limits.max_block_bytes // _MIN_BYTES_PER_WEIGHT)
     ]
     size = len(encode((published, findings.pack_rejections(flags, 1))))
-    # The rest is for the other fields and the proof.
-    assert size <= limits.max_witness_frame_bytes - (64 << 10)
+    assert size <= (192 << 10) + 32 * site_count
 
 
 def test_ruling_closes_its_case_in_its_own_header():

@@ -13,7 +13,14 @@ from gridquorum.protocol.final_bills import FinalBill, FinalDay, FinalDayReferen
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, get_leaf_index
-from gridquorum.protocol.outcome import Reason, ScheduleReference, ScheduleRow, ScheduleSummary
+from gridquorum.protocol.outcome import (
+    CappedPrice,
+    DocumentKind,
+    Reason,
+    ScheduleReference,
+    ScheduleRow,
+    ScheduleSummary,
+)
 
 SummaryT = TypeVar("SummaryT")
 LeafT = TypeVar("LeafT")
@@ -55,6 +62,14 @@ def verify_final_day(header: Header, result: ReadResult) -> FinalDay | None:
 
 def verify_schedule_summary(header: Header, result: ReadResult) -> ScheduleSummary | None:
     return _verify_summary(header.outcome.schedule, result, ScheduleSummary)
+
+
+def verify_capped_prices(header: Header, result: ReadResult) -> tuple[CappedPrice, ...]:
+    if (root := header.get_document_root(DocumentKind.CAPPED_PRICES)) is None:
+        return header.outcome.capped_prices
+    if not result.own_leaves:
+        raise VerificationError("the answer lacks the capped prices")
+    return result.own_leaves[0].verify_leaf(root, SUMMARY_INDEX, tuple[CappedPrice, ...])
 
 
 def verify_members(header: Header, result: ReadResult, genesis: Genesis) -> Members:

@@ -50,7 +50,7 @@ MAX_BASE_ANSWER_BYTES: Final = 16 << 20
 MAX_ANSWER_BYTES_PER_SITE: Final = 4096
 # Of requests that have timed out too, since their answers may still come.
 MAX_UNANSWERED_COUNT: Final = 65_536
-_PER_SITE_QUERIES: Final = (Query.BLOCK, Query.SCHEDULE, Query.OWN_ENTRIES, Query.ROSTER)
+_PER_SITE_QUERIES: Final = (Query.BLOCK, Query.SCHEDULE, Query.OWN_ENTRIES, Query.ROSTER, Query.CAPPED_PRICES)
 
 _decode_answer: Final = get_decoder(ReadResult | StatusReport | ReadFailure)
 _WITNESS_REQUEST_START: Final = encode(WitnessRequest(b"", 0, 0))[:2]

@@ -21,7 +21,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.final_bills import FinalBill, FinalDay
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
+from gridquorum.protocol.outcome import CappedPrice, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.units import Int64Array
 
@@ -93,6 +93,12 @@ class VerifyingReader(ABC):
     ) -> Verified[ScheduleSummary | None]:
         """Read the prices and totals of the schedule in force, without its rows; None before the first."""
         return await self._read(Query.SCHEDULE_SUMMARY, height, validator, answers.verify_schedule_summary)
+
+    async def read_capped_prices(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[tuple[CappedPrice, ...]]:
+        """Read the billed prices that differ from the schedule's, at the height after its publication."""
+        return await self._read(Query.CAPPED_PRICES, height, validator, answers.verify_capped_prices)
 
     async def read_block(self, height: int | None = None, validator: int | None = None) -> Verified[Block]:
         """Only validators and auditors may read blocks."""

@@ -18,6 +18,7 @@ from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.outcome import (
     CappedPrice,
+    DocumentKind,
     ScheduleReference,
     ScheduleRow,
     ScheduleSummary,
@@ -148,6 +149,8 @@ class DocumentLoader:
     ) -> tuple[CappedPrice, ...] | None:
         """Return those of the schedule at `height`, or None if no header up to `latest` lists them."""
         header = latest if latest.context.height == height + 1 else await self._read_header(height + 1)
+        if DocumentKind.CAPPED_PRICES in header.outcome.document_kinds:
+            return (await self._reader.read_capped_prices(height + 1)).value
         if header.outcome.rules_version != _RULES_VERSION_WITH_UNLISTED_CAPS:
             return header.outcome.capped_prices
         for applied in self._reader.members.changes:

@@ -63,6 +63,7 @@ class ProofParameters(HeightParameters, kw_only=True):
         "schedule",
         "schedule_summary",
         "bills_summary",
+        "capped_prices",
         "own_bill",
         "own_final_bill",
         "final_day",

@@ -15,7 +15,7 @@ from gridquorum.protocol.entry_scanner import KIND
 from gridquorum.protocol.entry_table import BoolArray, EntryTable
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.merkle import Document, MerkleTree
-from gridquorum.protocol.outcome import Outcome
+from gridquorum.protocol.outcome import DocumentKind, Outcome
 from gridquorum.protocol.rules import FIRST_RULES_VERSION, RULES_VERSION
 from gridquorum.protocol.units import Int64Array
 from gridquorum.protocol.votes import Certificate
@@ -135,6 +135,10 @@ class Header(Record, frozen=True, dict=True):
             return self.outcome.handover is not None
         except DecodeError:
             return False
+
+    def get_document_root(self, kind: DocumentKind) -> Digest | None:
+        kinds = self.outcome.document_kinds
+        return self.document_roots[kinds.index(kind)] if kind in kinds else None
 
     @property
     def recovery(self) -> Recovery | None:

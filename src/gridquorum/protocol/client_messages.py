@@ -76,6 +76,8 @@ class Query(IntEnum):
     # The latest FinalDay, which has its pools; and that with the reader's own FinalBill.
     FINAL_DAY = 10
     OWN_FINAL_BILL = 11
+    # Those of the block at the height, which may be in a document.
+    CAPPED_PRICES = 12
 
 
 class Read(Record, frozen=True, tag=3):

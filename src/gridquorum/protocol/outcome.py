@@ -166,6 +166,8 @@ class DocumentKind(IntEnum):
     # A BillsPart, and the FinalDay that lists the parts.
     FINAL_BILLS = 4
     FINAL_DAY = 5
+    # One leaf with all of a block's CappedPrices, if they are too many for its header.
+    CAPPED_PRICES = 6
 
 
 class OpenSolve(Record, frozen=True):
@@ -289,7 +291,7 @@ class Outcome(Record, frozen=True, dict=True):
     # Tells a reader when it has found all of them. None before rules version 3.
     open_case_count: Counter | None = None
     # In the block after a publishing one, which trades that schedule. The first block of rules version 3
-    # has those of all unsettled intervals; see `select_horizon`.
+    # has those of all unsettled intervals; see `select_horizon`. Empty if the block has them in a document.
     capped_prices: tuple[CappedPrice, ...] = ()
     final_day: FinalDayReference | None = None
     # As `applied_payment_records`, for the utility's invoice.

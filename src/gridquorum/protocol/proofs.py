@@ -12,6 +12,9 @@ from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKind
 
 MAX_PROOF_HEADER_COUNT: Final = 4096
+# Holds a message with the proof of one header in a district of any size. It also holds each header of
+# rules version 4, whose capped prices had no bound, that its validators could show to each other.
+MAX_PROOF_FRAME_BYTES: Final = 2 << 20
 
 
 class Proof(Record, frozen=True):

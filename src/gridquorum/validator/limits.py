@@ -30,9 +30,6 @@ def _get_kind(payload_type: type[Record]) -> int:
 TICK_MS: Final = 100
 MAX_BATCHES_PER_RELAY: Final = 128
 MAX_WINDOW_BATCH_COUNT: Final = 16
-# A witness answers with a proof of one header, whose packed rejections grow with the entries of a block.
-MIN_WITNESS_FRAME_BYTES: Final = 256 << 10
-_WITNESS_FRAME_BYTES_PER_SITE: Final = 32
 _MIN_IDLE_BLOCK_WEIGHT: Final = 2048
 _MIN_ROUND_WINDOW_WEIGHT: Final = 4
 _EXECUTED_SITES_PER_MS: Final = 8
@@ -145,7 +142,6 @@ class Limits:
         self.max_block_age_ms = MAX_CLOCK_SKEW_MS + site_count // _EXECUTED_SITES_PER_MS
         self.max_wait_ms = _MAX_WAIT_FACTOR * self.max_block_age_ms
         self.weight_unit_ns = 1_000_000 * self.max_block_age_ms // (_WINDOW_AGE_DIVISOR * idle_block_weight)
-        self.max_witness_frame_bytes = MIN_WITNESS_FRAME_BYTES + _WITNESS_FRAME_BYTES_PER_SITE * site_count
         self.max_peer_frame_bytes = compute_max_peer_frame_bytes(site_count)
         charges = {_get_kind(item): self._compute_charge(item) for item in (*_COSTLY_WEIGHTS, *_COSTS)}
         self._extra_charges = {

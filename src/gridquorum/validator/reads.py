@@ -22,6 +22,7 @@ from gridquorum.protocol.entries import SIGNATURE_OFFSET
 from gridquorum.protocol.epochs import Epochs, expand_handover
 from gridquorum.protocol.final_bills import FinalDay, FinalDayReference
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, Inclusion, get_leaf_index
+from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
 from gridquorum.storage.chunks import Documents, Inclusions
 
@@ -105,6 +106,10 @@ def _read(
     if read.query in _REFERENCE_GETTERS:
         site = find_own_site(reader_key, roster.members) if read.query in SITE_QUERIES else None
         leaves = _read_leaves(read.query, proof.header, site, store, cache)
+        return None if leaves is None else ReadResult(read.request_id, proof, own_leaves=leaves)
+    if read.query is Query.CAPPED_PRICES:
+        root, height = proof.header.get_document_root(DocumentKind.CAPPED_PRICES), proof.header.context.height
+        leaves = _prove_leaves(height, root, (SUMMARY_INDEX,), store, DocumentCache(0)) if root else ()
         return None if leaves is None else ReadResult(read.request_id, proof, own_leaves=leaves)
     if read.query is Query.ROSTER:
         reference = proof.header.outcome.roster

@@ -2,11 +2,25 @@
 
 from collections import defaultdict
 from collections.abc import Mapping
+from typing import Final
 
+from gridquorum.market.core.block import Findings
 from gridquorum.market.settlement.positions import FeederTrades, Position
+from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.index_sets import list_indexes, pack_indexes
-from gridquorum.protocol.outcome import CappedPrice
+from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.outcome import CappedPrice, DocumentKind
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT
+
+# Each takes up to 40 bytes. The district's own prices never exceed this count.
+MAX_HEADER_PRICE_COUNT: Final = 256
+
+
+def publish_capped_prices(prices: tuple[CappedPrice, ...], findings: Findings) -> None:
+    if len(prices) <= MAX_HEADER_PRICE_COUNT:
+        findings.capped_prices = prices
+    else:
+        findings.documents[DocumentKind.CAPPED_PRICES] = Document([encode(prices)])
 
 
 def list_capped_prices(positions: Mapping[int, Position], first_interval: int) -> tuple[CappedPrice, ...]:

@@ -10,7 +10,7 @@ from gridquorum.market.balancing.drift import record_shifts
 from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.schedule import Plan, confirm_schedule
 from gridquorum.market.credit.ranges import record_redispatch
-from gridquorum.market.settlement.capped_prices import list_capped_prices
+from gridquorum.market.settlement.capped_prices import list_capped_prices, publish_capped_prices
 from gridquorum.market.settlement.late_corrections import record_delay
 from gridquorum.market.settlement.settlement import book_plan
 from gridquorum.market.settlement.unseen_rows import waive_unseen_rows
@@ -26,7 +26,7 @@ def trade_schedule(state: State, block: BlockInput, findings: Findings) -> State
         plan, binding_interval = schedule.plan, schedule.reference.binding_interval
         state = trade_confirmed_plan(state, plan, binding_interval or plan.first_interval, block.time_ms)
         state = replace(state, schedule=schedule, confirmation_ms=block.time_ms)
-        findings.capped_prices = list_capped_prices(state.settlement.positions, plan.first_interval)
+        publish_capped_prices(list_capped_prices(state.settlement.positions, plan.first_interval), findings)
     return state
 
 

@@ -27,13 +27,12 @@ from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT, Epochs
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import Genesis, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.proofs import MAX_PROOF_FRAME_BYTES, Proof
 from gridquorum.validator.node import Node
 
 # A handover has a certificate of its own, so its proof has one header.
-MAX_PROOF_BYTES: Final = 256 << 10
 EXCHANGE_LIMITS: Final = network.ConnectionLimits(
-    MAX_PROOF_BYTES,
+    MAX_PROOF_FRAME_BYTES,
     bytes_per_second=4 << 20,
     frames_per_second=2 * MAX_HANDOVER_COUNT,
     max_send_buffer_size=8 << 20,

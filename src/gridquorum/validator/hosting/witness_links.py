@@ -7,14 +7,14 @@ from gridquorum import network
 from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import ClientMessage, WitnessAnswer
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
+from gridquorum.protocol.proofs import MAX_PROOF_FRAME_BYTES
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.waiting_clients import WaitingClients
-from gridquorum.validator.limits import MIN_WITNESS_FRAME_BYTES
 from gridquorum.validator.node import Node
 
-# Before its answer, a client may send its entries in flight. The frame limit then grows with the district.
+# Before its answer, a client may send its entries in flight.
 WITNESS_LIMITS: Final = network.ConnectionLimits(
-    max_frame_size=MIN_WITNESS_FRAME_BYTES,
+    max_frame_size=MAX_PROOF_FRAME_BYTES,
     bytes_per_second=512 << 10,
     frames_per_second=256,
     max_send_buffer_size=1024,
@@ -35,7 +35,6 @@ class WitnessLinks:
         return (WITNESS_LIMITS, self) if is_asked else None
 
     def handle_connect(self, connection: Connection) -> None:
-        connection.max_frame_size = self._node.limits.max_witness_frame_bytes
         self._timeouts[connection] = asyncio.get_running_loop().call_later(ANSWER_TIMEOUT_S, connection.close)
         connection.send(encode(self._node.witnesses.create_request()))
 
