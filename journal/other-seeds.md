@@ -15,6 +15,8 @@
 | `--handover` | 840000:840050 | 0 |
 | `--validators 5 --lanes` | 850000:850040 | 0 |
 
+After them, seeds 860000:860040 of the first row and 870000:870050 of the third passed.
+
 **Seed 830038 was the checker's error.** Three of four disks were rolled back, and the Byzantine validator supplied the lost blocks. The only certificate that validator 0 saw had the other three signatures, and no greeting showed a vote of its own.
 It could not tell that from a lag, and voted in the next view, which contradicted nothing. The two honest signers noticed their loss, so no quorum could form.
 The [promise](../docs/promises.md) excepts such a rollback, but that campaign's checker did not. It now excuses a vote in the forgotten term, and nothing else, while the validator has seen no lost vote of its own. That applies only beside adversaries, and if a witness's proof lacks its signature.
@@ -51,5 +53,6 @@ The 58.5 s leave little margin, and were not traced.
 ## Ten paused validators
 One real re-solve [took 5.7 s](where-the-time-goes.md) with the next ten of 31 leaders paused. **That remains untraced.** The timing model does not show it: six such solves in a row, each starting as the previous ten resumed, took 1.3 to 1.7 s, with no timeout doubled.
 The model has no TCP, so it cannot show a link's timeout or a redial.
+The same benchmark with 100 sites, on five cores of an overloaded machine, took 8.5 to 10.3 s for each of its six re-solves. None stood out, but that run says little about an idle machine, and its schedules were not checked.
 
 A resumed relay's old bids [were in batches from before its pause](independent-check.md#the-relays-old-bids), which it cannot recall. They are rejected as `wrong_solve`, which is no violation. That was not run again.
