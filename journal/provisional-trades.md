@@ -64,7 +64,7 @@ with a certificate too, by bidding its last row.
 | **Every plan that it has denied, as if just those had been certified** | Chosen. The state keeps each denier's last denied change and its gain by interval, and each later plan reprices that change. |
 
 The test is a property over chains with random deniers: a site's cost is the greater of two runs without deniers, one
-with certificates for its plans and one without. Each repricing rounds down by less than a micro for each interval and market.
+with certificates for its changes in its plans and one without. Each repricing rounds down by less than a micro for each interval and market.
 
 That work found a second error. After two hours, intervals reach their deadlines one by one, and each made the gains of
 all others due, at an unproved price. A gain is now due only once its own interval's trade is final or stands.
@@ -72,6 +72,28 @@ all others due, at an unproved price. A gain is now due only once its own interv
 The ledger cannot tell whether a plan with two deniers would have been certified without one of them, so it counts for
 both. A site can therefore offset an earlier gain by also denying another's plan, down to a surcharge of 0. The first
 option counted such a plan too.
+
+### Changes before a denial
+A certificate for a denied plan would also have made final what the site had traded in others' plans before it. So [a held site paid for that](bugs/bug-denier-pays-for-others-plans.md). The first row is measured, and the next two are reasoned.
+
+| What counts in a denied plan | Result |
+| --- | --- |
+| The whole change since the last final trade | A held buyer pays 3,408 on energy of 1,400. |
+| That, but only if the site is the plan's sole denier | Two plants restart in turn. The second has covered for the first, and is held at that output once the first is back. Its stuck row lowers the price, and it pays for a day's sales at that price. |
+| The step from the last row | A slow site that only takes back its change in another's plan pays for that, although a certificate would have left it no trade. A partner's plan can also reset a row, so that a later step offsets a gain. |
+| **The step, except where it takes back a change in others' plans** | Chosen. |
+
+A sole denier that is held at a buy-back from another's plan now pays less than with a certificate for that same row. It does not need the denial for that: the earlier trade is provisional, so a certified bid of its last final row takes it back for nothing.
+Likewise a certified bid of its held row gets the price that stands. Going silent before the first plan was always free.
+
+The attackers' gains hardly change. These are from `benchmarks.attacks` at 100 sites with `--history-intervals 9`, for the energy centre and for groups of 10 and 40:
+
+| Mode | The whole change | Chosen |
+| --- | --- | --- |
+| `replay` | -591 / -597 / -484 | -591 / -590 / -482 |
+| `join_closing` | -1,143 / -600 / -453 | -1,143 / -591 / -448 |
+| `join_in_turn` | -25,011 / -20,332 / -1,472 | -25,011 / -20,332 / -1,448 |
+| `force_grace` | +2 / -5 / -2 | +2 / -5 / -2 |
 
 ## Results
 **Live agents.** 20 sites and 4 validators ran as processes for seven minutes, on four cores of a loaded machine. The

@@ -10,7 +10,7 @@ from gridquorum.market.settlement.charges import charge_interval
 from gridquorum.market.settlement.interval_terms import freeze_terms
 from gridquorum.market.settlement.positions import FeederTrades, create_empty_position
 from gridquorum.market.settlement.rent import GridTerms, Rent
-from gridquorum.market.settlement.uncertified_trades import charge_denials, list_denials
+from gridquorum.market.settlement.uncertified_trades import Denial, charge_denials
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import HORIZON, QWH_PER_KWH, QWH_PER_WH
 from tests.final_run.districts import (
@@ -126,7 +126,7 @@ def test_congested_feeders_rent_returns_to_all_members_and_prices_its_whole_subt
 
 def compute_denial_cost_micros(change_w, price, other_price, is_denier):
     rows_w, prices = np.array([[40_000, 0]]), np.array([[price, 0]])
-    denials = list_denials([0] * is_denier, rows_w, np.array([[other_price, 0]]))
+    denials = [Denial(0, tuple(rows_w[0]), (other_price, 0), (0, 0))] * is_denier
     postings = charge_denials(denials, rows_w + np.array([change_w, 0]), prices)
     return change_w * price // QWH_PER_KWH + sum(item.amounts_micros[0] for item in postings)
 
@@ -152,7 +152,9 @@ def test_held_supplier_that_deviates_at_an_uncertified_price_gets_the_last_certi
     expected, ledger = settle_district(district), start_ledger(district)
     ledger.add_readings(district.sign_all_readings())
     record_intervals(ledger, district, 40)
-    denials = list_denials([4], QWH_PER_WH * district.rows_wh[..., 40], np.full((7, 2), 200_000))
+    denials = [
+        Denial(4, tuple((QWH_PER_WH * district.rows_wh[4, :, 40]).tolist()), (200_000, 200_000), (0, 0))
+    ]
     record_intervals(ledger, district, 41, denials=denials)
     record_intervals(ledger, district)
     ledger.finish_runs()

@@ -124,7 +124,9 @@ def test_provisional_trade_survives_a_snapshot_and_a_new_site():
 
 def test_denied_trades_survive_a_snapshot():
     district = District()
-    plans = [create_plan(district.state, 1000 * site, site, False, deniers=(site,)) for site in (2, 1, 0)]
+    plans = [
+        create_plan(district.state, 1000 * (3 - site), site, False, deniers=(site,)) for site in (2, 1, 0)
+    ]
     state = book_plans(district.state, create_plan(district.state, 0, 0.25), *plans)
     restored = decode_snapshot(district.genesis, encode_state(state), State)
     assert set(restored.settlement.penalties.denied_trades[FIRST_INTERVAL]) == {BUYER, SELLER}
@@ -175,26 +177,138 @@ def test_denier_pays_nothing_for_its_change_in_a_plan_that_only_others_deny():
     assert sum_costs(state, BUYER) == 96 * 1 * (0.5 - 0.25)
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_site_pays_the_worse_of_certifying_and_skipping_the_plans_that_it_has_denied(seed):
-    """Up to two intervals begin during the chain, each under a plan that neither site has denied."""
-    random, state, chain = np.random.default_rng(seed), District().state, []
-    choices, last_offset = [(0,), (BUYER,), (SELLER,), (BUYER, SELLER)], seed % 3
+DENIER_CHOICES = [(0,), (BUYER,), (SELLER,), (BUYER, SELLER), (0, BUYER), (0, SELLER)]
+
+
+def draw_chain(state, random, last_offset):
+    """Return a certified plan, provisional ones, and a certified one.
+
+    `last_offset` intervals begin during the chain, each under a plan that neither site has denied.
+    """
+    chain = []
     for offset in range(last_offset + 1):
-        deniers = [choices[index] for index in random.integers(4, size=4)] + [(0,)] * (offset < last_offset)
+        deniers = [DENIER_CHOICES[index] for index in random.integers(len(DENIER_CHOICES), size=4)]
+        deniers += [(0,)] * (offset < last_offset)
         chain += [replace(draw_plan(state, random, False, offset, 1), deniers=item) for item in deniers]
     # An interval's first trade has no surcharge, so the chain changes no row in the new intervals.
     for plan in chain:
         plan.power_w[..., HORIZON - last_offset - (plan.first_interval - FIRST_INTERVAL) :] = 0
-    state = book_plans(state, draw_plan(state, random, True, 0, 1))
-    last = draw_plan(state, random, True, last_offset, 1)
+    return draw_plan(state, random, True, 0, 1), chain, draw_plan(state, random, True, last_offset, 1)
+
+
+def keep_denied_changes(first, chain, site):
+    """Return the plans that `site` denies, certified, and without its changes in the other plans."""
+    denied_w, inherited_w, plans = *np.zeros((2, 2 * HORIZON), np.int64), []
+    final_w = np.append(first.power_w[site, 0], [0] * HORIZON)
+    for plan in chain:
+        columns = np.arange(HORIZON) + plan.first_interval - FIRST_INTERVAL
+        for column, row_w in zip(columns, plan.power_w[site, 0], strict=True):
+            rest_w = row_w - final_w[column] - denied_w[column]
+            if site in plan.deniers:
+                inherited_w[column] = sorted((0, rest_w, inherited_w[column]))[1]
+                denied_w[column] += rest_w - inherited_w[column]
+            else:
+                inherited_w[column] = rest_w
+        if site in plan.deniers:
+            power_w = plan.power_w.copy()
+            power_w[site, 0] = (final_w + denied_w)[columns]
+            plans.append(replace(plan, power_w=power_w, is_certified=True, deniers=()))
+    return plans
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_site_pays_what_certificates_for_its_denied_changes_would_have_cost(seed):
+    """So sites that deny in turn, or together, keep no gain on those changes, and pay for no others."""
+    random, state = np.random.default_rng(seed), District().state
+    first, chain, last = draw_chain(state, random, seed % 3)
+    state = book_plans(state, first)
     denied = book_plans(state, *chain, last)
     skipped = book_plans(state, *(replace(plan, deniers=()) for plan in chain), last)
+    # An interval that begins has the prices of the last plan that covers it.
+    prices = np.zeros(2 * HORIZON)
+    for plan in (*chain, last):
+        prices[plan.first_interval - FIRST_INTERVAL :][:HORIZON] = plan.prices[0] / PRICE_SCALE
     for site in (BUYER, SELLER):
-        plans = (replace(plan, is_certified=site in plan.deniers, deniers=()) for plan in chain)
-        expected_cost = max(sum_costs(book_plans(state, *plans, last), site), sum_costs(skipped, site))
-        assert sum_costs(denied, site) == pytest.approx(expected_cost, abs=0.01)
+        positions = book_plans(state, *keep_denied_changes(first, chain, site)).settlement.positions
+        gain = sum(
+            (item.traded_micros - old.traded_micros)[site, 0] / MICROS_PER_CURRENCY
+            - (item.power_w - old.power_w)[site, 0] / 4000 * prices[interval - FIRST_INTERVAL]
+            for interval, old in state.settlement.positions.items()
+            for item in [positions[interval]]
+        )
+        assert sum_costs(denied, site) == pytest.approx(sum_costs(skipped, site) + max(gain, 0), abs=0.01)
     assert denied.settlement.penalties.denied_trades == {}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_sites_that_deny_in_turn_pay_at_least_as_much_as_with_all_certificates(seed):
+    """Each changes its row only in the plans that it denies, and site 0 takes the other side."""
+    random, state = np.random.default_rng(seed), District().state
+    first, chain, last = draw_chain(state, random, 0)
+    for previous, plan in pairwise((first, *chain)):
+        for site in {BUYER, SELLER} - set(plan.deniers):
+            plan.power_w[site] = previous.power_w[site]
+        plan.power_w[0] = -plan.power_w[1:].sum(0)
+    denied = book_plans(state, first, *chain, last)
+    certified = book_plans(
+        state, first, *(replace(item, is_certified=True, deniers=()) for item in chain), last
+    )
+    skipped = book_plans(state, first, last)
+    for site in (BUYER, SELLER):
+        expected_cost = max(sum_costs(certified, site), sum_costs(skipped, site))
+        assert sum_costs(denied, site) == pytest.approx(expected_cost, abs=0.01)
+
+
+def sum_surcharges_micros(state, site):
+    """Include those of the intervals under provisional trades, as if their rows were metered."""
+    tree, total_micros = state.roster.topology.tree, state.settlement.penalties.surcharges_micros.get(site, 0)
+    for position in state.settlement.positions.values():
+        denials = list_last_denials(tree, position)
+        postings = charge_denials(denials, position.power_w, position.spread_prices(tree)[0])
+        total_micros += sum(item.amounts_micros[site] for item in postings)
+    return total_micros
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_denier_that_is_held_or_takes_back_its_change_in_others_plans_pays_nothing(seed):
+    """The chain has intervals that begin, corrections, first trades and deadlines."""
+    random, state = np.random.default_rng(seed), District().state
+    state, offset = book_plans(state, draw_plan(state, random, True, 0, 1)), 0
+    for _ in range(12):
+        offset += int(random.choice([0, 0, 1, 3]))
+        deniers = DENIER_CHOICES[random.integers(len(DENIER_CHOICES))] * int(random.random() < 0.9)
+        plan = replace(draw_plan(state, random, not deniers, offset, 1), deniers=deniers)
+        positions, share = state.settlement.positions, random.choice([0, 0.5, 1, 1])
+        is_correction = plan.first_interval in positions and random.random() < 0.25
+        for column in range(HORIZON) if BUYER in deniers else ():
+            position = positions.get(plan.first_interval + column)
+            final = position and (position if is_correction and not column else position.final)
+            final_w, last_w = (item.power_w[BUYER, 0] if item else 0 for item in (final, position))
+            plan.power_w[BUYER, 0, column] = final_w + int(share * (last_w - final_w))
+        plan.power_w[SELLER] = -plan.power_w[BUYER]
+        if is_correction:
+            start_ms, row_w = plan.first_interval * INTERVAL_MS + 60_000, plan.power_w[..., 0]
+            plan = replace(plan, correction=Correction(start_ms, start_ms + 60_000, row_w, row_w, row_w))
+        state = book_plans(state, plan)
+        assert sum_surcharges_micros(state, BUYER) == 0
+
+
+@pytest.mark.parametrize("last_offset", [0, 1, MAX_PROVISIONAL_INTERVAL_COUNT])
+def test_denier_pays_for_its_own_step_beyond_a_change_in_a_plan_that_others_deny(last_offset):
+    """The last plan replaces all trades, or lets one interval begin, or passes the deadline."""
+    state, is_certified = District().state, last_offset < MAX_PROVISIONAL_INTERVAL_COUNT
+    state = book_plans(
+        state,
+        create_plan(state, 0, 1),
+        create_plan(state, 400_000, 0.25, False, deniers=(SELLER,)),
+        create_plan(state, 404_000, 0.5, False, deniers=(BUYER,)),
+    )
+    row_w = np.where(np.arange(HORIZON) < HORIZON - last_offset, 404_000, 0)
+    last = create_plan(state, row_w, 0.25 if is_certified else 0.5, is_certified, last_offset)
+    state = book_plans(state, replace(last, deniers=() if is_certified else (BUYER,)))
+    # 1 kWh at 0.5 stands in place of 1, or is replaced by 0.25.
+    expected = 0.5 * last_offset + (0.25 if is_certified else 0.5) * (HORIZON - last_offset)
+    assert sum_surcharges_micros(state, BUYER) == expected * MICROS_PER_CURRENCY
 
 
 @pytest.mark.parametrize("is_denied_again", [False, True])

@@ -8,6 +8,7 @@ import pytest
 from tests.known_bugs import mark_known_bug
 from tests.promises.checker import lines, positions, wire
 from tests.promises.checker.denials import Surcharges
+from tests.promises.checker.denied_changes import compute_denied_changes
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.recorded_district import RecordedDistrict
 from tests.promises.test_accounts import check_violation
@@ -94,17 +95,22 @@ def test_false_surcharge_or_share(district, site, error_micros):
 
 
 def test_checker_expects_no_surcharge_for_a_plan_that_only_others_deny():
-    def create_position(row_w, price_micros, certified=None, deniers=()):
+    def create_position(row_w, price_micros, certified=None, previous=None, deniers=()):
         power_w, prices = np.array([(0, 0), (row_w, 0), (-row_w, 0)]), np.full((3, 2), price_micros)
-        return positions.Position(power_w, power_w, 0, prices, *[None] * 5, certified, deniers)
+        denied_w = compute_denied_changes(deniers, certified, previous, power_w)
+        return positions.Position(
+            power_w, power_w, 0, prices, *[None] * 5, certified, deniers, True, denied_w
+        )
 
     certified = create_position(0, 250_000)
-    first = create_position(4000, 500_000, certified, (PLANT,))
-    second = create_position(400_000, 1_000_000, certified, (FLEXIBLE,))
+    first = create_position(4000, 500_000, certified, certified, (PLANT,))
+    second = create_position(400_000, 1_000_000, certified, first, (FLEXIBLE,))
+    third = create_position(400_000, 2_000_000, certified, second, (PLANT,))
     surcharges = Surcharges(SimpleNamespace(scarcity_cap_micros_per_kwh=1_000_000))
     surcharges.add_plan(1, second.deniers, {0: (first, second)}, [], {0})
-    surcharges.add_plan(2, (), {0: (second, certified)}, [(certified, certified)], set())
-    assert sorted(surcharges) == [(2, PLANT, 250_000, 250_000), (2, FLEXIBLE, 0, 0)]
+    surcharges.add_plan(2, third.deniers, {0: (second, third)}, [], {0})
+    surcharges.add_plan(3, (), {0: (third, certified)}, [(certified, certified)], set())
+    assert sorted(surcharges) == [(3, PLANT, 250_000, 250_000), (3, FLEXIBLE, 0, 0)]
 
 
 def test_trades_of_provisional_plans_that_would_stand(corrected_district, monkeypatch):

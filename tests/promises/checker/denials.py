@@ -5,6 +5,7 @@ from collections import defaultdict, namedtuple
 
 import numpy as np
 
+from tests.promises.checker.denied_changes import compute_charged_change
 from tests.promises.checker.lines import DENIAL, get_amount
 from tests.promises.checker.wire import QWH_PER_KWH
 
@@ -18,8 +19,7 @@ class Surcharges(list):
     def __init__(self, district):
         super().__init__()
         self._max_usual_price = district.scarcity_cap_micros_per_kwh
-        # By interval and site: the change in the last plan that the site has denied, and its gain so far.
-        self._changes_w = defaultdict(dict)
+        # By interval and site.
         self._gains_micros = defaultdict(lambda: defaultdict(int))
 
     def add_plan(self, height, deniers, replacements, final_trades, pending_intervals):
@@ -30,21 +30,25 @@ class Surcharges(list):
         """
         for interval, (old, new) in replacements.items():
             other, billed = (old, new) if new else (old.certified, old)
-            changes_w, gains_micros = self._changes_w[interval], self._gains_micros[interval]
-            changes_w |= {site: old.published_w[site] - old.certified.power_w[site] for site in old.deniers}
-            for site in changes_w if new else old.deniers:
-                gains_micros[site] += self._bound_gain_micros(site, changes_w[site], other, billed)
+            for site in np.flatnonzero(old.denied_w.any(1)).tolist() if new else old.deniers:
+                change_w = (
+                    old.denied_w[site]
+                    if new
+                    else compute_charged_change(site, old.certified, old, old.published_w[site])
+                )
+                self._gains_micros[interval][site] += self._bound_gain_micros(site, change_w, other, billed)
         if not final_trades:
             return
         sums_micros = defaultdict(int)
         for interval in self._gains_micros.keys() - pending_intervals:
-            del self._changes_w[interval]
             for site, gain_micros in self._gains_micros.pop(interval).items():
                 sums_micros[site] += gain_micros
         due_micros = [*sums_micros.items()]
         for site in deniers:
             gains_micros = (
-                self._bound_gain_micros(site, new.power_w[site] - (old.power_w[site] if old else 0), old, new)
+                self._bound_gain_micros(
+                    site, compute_charged_change(site, old, new, new.power_w[site]), old, new
+                )
                 for old, new in final_trades
             )
             due_micros.append((site, sum(gains_micros)))

@@ -4,6 +4,7 @@ from collections import Counter
 
 import numpy as np
 
+from tests.promises.checker.denied_changes import compute_charged_change
 from tests.promises.checker.wire import QWH_PER_KWH
 
 TRADE, DEVIATION, DEVIATION_ADDER, CORRECTION, FEEDER_LOSS, BALANCING, HELD = range(7)
@@ -83,7 +84,6 @@ def compute_own_lines(district, summary, position, bill, metered_wh, is_blackout
         DENIAL: 0 * prices,
     }
     if site in position.deniers and (certified := position.certified):
-        products[DENIAL] = (
-            (power_w - certified.power_w[site]) * (certified.site_prices[site] - prices)
-        ).clip(0)
+        change_w = compute_charged_change(site, certified, position, power_w)
+        products[DENIAL] = (change_w * (certified.site_prices[site] - prices)).clip(0)
     return Counter({(kind, market): int(products[kind][market]) // QWH_PER_KWH for kind, market in OWN_KEYS})

@@ -7,17 +7,19 @@ from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
 from tests.promises.checker.denials import Surcharges
+from tests.promises.checker.denied_changes import compute_denied_changes
 from tests.promises.checker.progress import SOLVE_LIMIT_MS
 
 MAX_PROVISIONAL_INTERVAL_COUNT = 8
 # The first five are by site and market, and the next three by market. `published_w` is the last row, and
 # `power_w` is that less a late correction's cancelled part. While the last trade is provisional, `certified`
 # is the position before it, if any. A price `is_exact` unless it is scarce and no bill states its cap.
+# `denied_w` is the part of a provisional change that each site has made in plans that it has denied.
 Position = namedtuple(
     "Position",
     "power_w published_w traded_micros site_prices is_cut prices_micros_per_kwh shift_w shadow_prices "
-    "trades certified deniers is_exact",
-    defaults=((), None, (), True),
+    "trades certified deniers is_exact denied_w",
+    defaults=((), None, (), True, 0),
 )
 # `height` published the schedule. `prices` are the district's, the next two are by site and market, and
 # `feeder_prices` is like a result of `District.compute_feeder_prices`.
@@ -101,6 +103,7 @@ class Positions(FinalValues):
         district, feeder_prices = self._district, self._district.compute_feeder_prices(summary)
         power_w, is_cut = np.array([row.power_w for row in rows]), np.array([row.is_cut for row in rows])
         shift_w, replacements, final_trades = wire.decode_vector(summary[3]), {}, []
+        earlier_provisional = set(self._provisional)
         for interval in list_traded_intervals(ledger, solve):
             column, replaced = interval - summary[1], self.get(interval)
             is_begun = solve.is_correction and interval == solve.first_interval
@@ -108,6 +111,8 @@ class Positions(FinalValues):
             billed = self._cap_prices(interval, {key: item[:, column] for key, item in feeder_prices.items()})
             terms = billed[None], power_w[..., column], district.spread_to_sites(billed), billed
             trade = Trade(solve.number, solve.last_height, *terms)
+            previous = old if is_begun or interval not in earlier_provisional else replaced
+            denied_w = compute_denied_changes(summary[9], old, previous, trade.power_w)
             is_provisional = interval in self._provisional
             self[interval] = Position(
                 trade.power_w,
@@ -123,6 +128,7 @@ class Positions(FinalValues):
                 summary[9] if is_provisional else (),
                 interval in self._summaries
                 or abs(trade.site_prices).max() <= district.scarcity_cap_micros_per_kwh,
+                denied_w,
             )
             if replaced and replaced.certified:
                 replacements[interval] = replaced, None if is_begun else self[interval]

@@ -97,7 +97,7 @@ def freeze_interval(
         parameters.billing.peak_charge_micros_per_kw,
         height,
         redispatch,
-        denials=list_last_denials(topology.tree, position),
+        denials=list_last_denials(topology.tree, settlement.positions.get(interval, position)),
         rulings=list_gap_rulings(credit.cases),
         liable_cases=list_liable_cases(credit.cases),
         claims=[freeze_claim(topology.members, claim, position, redispatch) for claim in claims],

@@ -32,17 +32,9 @@ MAX_FEE_COUNT: Final = 3
 MIN_PENALTIES_PER_DEPOSIT: Final = 128
 
 
-class DeniedTrade(Record, frozen=True):
-    """One site in one interval, from its first denial until a final trade; see `uncertified_trades.py`."""
-
-    # By market: its row in the last plan that it has denied, less its row in the last final trade.
-    change_w: tuple[int, ...]
-    # What it has saved compared with certificates for the plans that it has denied. It may be negative.
-    gain_micros: int
-
-
-# By interval and site.
-DeniedTrades = dict[int, dict[int, DeniedTrade]]
+# By interval and site, until a final trade: what the site has saved, or lost, compared with certificates for
+# its denied changes; see `uncertified_trades.py`.
+DeniedTrades = dict[int, dict[int, int]]
 
 
 class FeeCounts(Record, frozen=True):
@@ -100,7 +92,7 @@ def charge_denial_gains(
         if interval in pending_intervals:
             pending_trades[interval] = trades
         else:
-            gains_micros.update({site: trade.gain_micros for site, trade in trades.items()})
+            gains_micros.update(trades)
     due_micros = Counter(penalties.surcharges_micros) + (+gains_micros) + Counter(deadline_micros)
     return replace(penalties, surcharges_micros=dict(due_micros), denied_trades=pending_trades)
 

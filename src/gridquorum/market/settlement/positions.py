@@ -56,6 +56,8 @@ class ProvisionalTrade(Record, frozen=True):
     deniers: tuple[int, ...]
     # A plan that begins with this interval, or a later one, trades finally even without a certificate.
     deadline_interval: int
+    # By site and market: what it has changed since `final` in the plans that it has denied, unless that is 0.
+    denied_w: dict[int, tuple[int, ...]]
 
 
 class Position(Record, frozen=True):

@@ -168,7 +168,7 @@ def book_plan(
     if any(positions[interval].provisional is None for interval in intervals):
         get_prices = partial(get_usual_prices, topology.members.parameters, price_history)
         deadline_micros = compute_deadline_surcharges(
-            topology.tree, plan, old_positions, positions, get_prices
+            topology.tree, plan, settlement.positions, old_positions, positions, get_prices
         )
         pending_intervals = list_pending_intervals(positions, intervals.start + is_begun)
         penalties = charge_denial_gains(penalties, pending_intervals, deadline_micros)

@@ -12,6 +12,9 @@ prices with a certificate, by bidding its row as a fixed one. Denial only adds a
 the last certified one, or the next. A denier therefore trades at the worse of the two, and the other members
 get the surcharge. It does so at the deadline too. A plan that only other sites deny would have been
 provisional anyway, so neither its rows nor its prices count for that denier.
+
+What a site has traded in such plans is its *inherited* change. It may keep that, or take it back, in a plan
+that it denies, since it could do either with a certificate at the same cost. The rest is its *denied* change.
 """
 
 from collections import Counter
@@ -20,10 +23,11 @@ from collections.abc import Callable, Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.core.arithmetic import ZERO_PAIR
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT, Plan
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
-from gridquorum.market.settlement.penalties import DeniedTrade, DeniedTrades
+from gridquorum.market.settlement.penalties import DeniedTrades
 from gridquorum.market.settlement.positions import Position, ProvisionalTrade
 from gridquorum.market.settlement.prices import PriceHistory, ScarceIntervals
 from gridquorum.market.topology.feeder_tree import FeederTree
@@ -39,6 +43,7 @@ class Denial(Record, frozen=True):
     certified_row_w: tuple[int, ...]
     # Its billed prices in the last final trade.
     other_prices: tuple[int, ...]
+    inherited_w: tuple[int, ...]
 
 
 def revert_trades(positions: Mapping[int, Position], intervals: range) -> dict[int, Position]:
@@ -96,11 +101,41 @@ def mark_trades(
         if interval in old and old[interval] is not final and (earlier := old[interval].provisional):
             deadline_interval = earlier.deadline_interval
         if plan.first_interval < deadline_interval:
+            denied_w = _update_denied_changes(plan.deniers, old.get(interval), final, position)
             trade = ProvisionalTrade(
-                final and replace(final, provisional=None), plan.deniers, deadline_interval
+                final and replace(final, provisional=None), plan.deniers, deadline_interval, denied_w
             )
             marked[interval] = replace(position, provisional=trade)
     return marked
+
+
+def _update_denied_changes(
+    deniers: Sequence[int], old: Position | None, final: Position | None, new: Position
+) -> dict[int, tuple[int, ...]]:
+    """Return `ProvisionalTrade.denied_w` for a plan that has replaced `old`, and traded `final` to `new`."""
+    denied_w: dict[int, tuple[int, ...]] = {}
+    # In an interval that has begun, the provisional trade stands, and `final` includes it.
+    if old and old.provisional and not (final and final.provisional):
+        denied_w = old.provisional.denied_w
+    else:
+        old = final
+    if not (sites := list(deniers)):
+        return denied_w
+    earlier_w = _stack_changes(denied_w, sites)
+    base_w = earlier_w + (final.power_w[sites] if final else 0)
+    inherited_w = (old.power_w[sites] if old else 0) - base_w
+    changes_w = earlier_w + _exclude_inherited(new.power_w[sites] - base_w, inherited_w)
+    updated_w = denied_w | dict(zip(sites, map(tuple, changes_w.tolist()), strict=True))
+    return {site: change_w for site, change_w in sorted(updated_w.items()) if any(change_w)}
+
+
+def _stack_changes(changes_w: Mapping[int, tuple[int, ...]], sites: Sequence[int]) -> Int64Array:
+    return np.array([changes_w.get(site, ZERO_PAIR) for site in sites], np.int64).reshape(-1, MARKET_COUNT)
+
+
+def _exclude_inherited(change_w: Int64Array, inherited_w: Int64Array) -> Int64Array:
+    """Return how far `change_w` lies outside the range from 0 to `inherited_w`."""
+    return np.asarray(change_w - change_w.clip(np.minimum(inherited_w, 0), np.maximum(inherited_w, 0)))
 
 
 def add_denial_gains(
@@ -113,34 +148,28 @@ def add_denial_gains(
 ) -> DeniedTrades:
     """Add what each denier gains as a plan replaces the provisional trades in `old`, within `intervals`.
 
-    A site's change is that of the last plan that it has denied. It is repriced by each later plan, so the
-    prices in between cancel out. If the first of `intervals` `is_begun`, its provisional trade stands.
-    An interval's first trade has no other price.
+    A denied change is repriced by each later plan, so the prices in between cancel out. If the first of
+    `intervals` `is_begun`, its provisional trade stands. An interval's first trade has no other price.
     """
     updated = dict(denied_trades)
     for interval in intervals:
         trade = (position := old.get(interval)) and position.provisional
         if position is None or not trade or trade.final is None:
             continue
-        earlier, deniers = denied_trades.get(interval, {}), list(trade.deniers)
-        denied_w = position.power_w[deniers] - trade.final.power_w[deniers]
-        changes_w = dict(zip(deniers, map(tuple, denied_w.tolist()), strict=True))
         if is_begun and interval == intervals[0]:
-            other, billed = trade.final, position
+            other, billed, sites = trade.final, position, list(trade.deniers)
+            changes_w = position.power_w[sites] - trade.final.power_w[sites]
+            changes_w = _exclude_inherited(changes_w, _get_inherited_changes(position, trade, sites))
         else:
-            other, billed = position, new[interval]
-            changes_w = {site: item.change_w for site, item in earlier.items()} | changes_w
-        if not (sites := list(changes_w)):
+            other, billed, sites = position, new[interval], list(trade.denied_w)
+            changes_w = _stack_changes(trade.denied_w, sites)
+        if not changes_w.any():
             continue
         discounts = _get_prices(tree, other, sites) - _get_prices(tree, billed, sites)
-        values_micros = compute_values(np.array(list(changes_w.values()), np.int64), discounts)
-        trades = dict(earlier)
-        for site, gain_micros in zip(sites, map(sum, values_micros.tolist()), strict=True):
-            if site in earlier:
-                trades[site] = DeniedTrade(changes_w[site], earlier[site].gain_micros + gain_micros)
-            elif any(changes_w[site]):
-                trades[site] = DeniedTrade(changes_w[site], gain_micros)
-        updated[interval] = trades
+        gains_micros = dict(denied_trades.get(interval, {}))
+        for site, values_micros in zip(sites, compute_values(changes_w, discounts).tolist(), strict=True):
+            gains_micros[site] = gains_micros.get(site, 0) + sum(values_micros)
+        updated[interval] = gains_micros
     return updated
 
 
@@ -152,6 +181,7 @@ def list_pending_intervals(positions: Mapping[int, Position], first_interval: in
 def compute_deadline_surcharges(
     tree: FeederTree,
     plan: Plan,
+    old: Mapping[int, Position],
     reverted: Mapping[int, Position],
     marked: Mapping[int, Position],
     get_usual_prices: Callable[[int], tuple[int, ...]],
@@ -164,6 +194,8 @@ def compute_deadline_surcharges(
     for interval, position in marked.items() if sites else ():
         if position.provisional is None and (final := reverted.get(interval)) is not position:
             change_w = position.power_w[sites] - (final.power_w[sites] if final else 0)
+            denied_w = _update_denied_changes(sites, old.get(interval), final, position)
+            change_w = _exclude_inherited(change_w, change_w - _stack_changes(denied_w, sites))
             other_prices = _get_prices(tree, final, sites) if final else np.array(get_usual_prices(interval))
             values_micros = compute_values(change_w, other_prices - _get_prices(tree, position, sites))
             gains_micros.update(dict(zip(sites, map(sum_amounts, values_micros), strict=True)))
@@ -171,24 +203,26 @@ def compute_deadline_surcharges(
 
 
 def list_last_denials(tree: FeederTree, position: Position) -> list[Denial]:
-    """Return those of an interval that is billed with `position`."""
+    """Return those of an interval that ends with `position`, whose late trade is not cancelled yet."""
     if (trade := position.provisional) is None or trade.final is None:
         return []
-    return list_denials(trade.deniers, trade.final.power_w, trade.final.spread_prices(tree)[0])
+    sites = list(trade.deniers)
+    columns = (
+        trade.final.power_w[sites],
+        _get_prices(tree, trade.final, sites),
+        _get_inherited_changes(position, trade, sites),
+    )
+    rows = zip(sites, *(map(tuple, item.tolist()) for item in columns), strict=True)
+    return [Denial(*row) for row in rows]
+
+
+def _get_inherited_changes(position: Position, trade: ProvisionalTrade, sites: list[int]) -> Int64Array:
+    final_w = trade.final.power_w[sites] if trade.final else 0
+    return np.asarray(position.power_w[sites] - final_w - _stack_changes(trade.denied_w, sites))
 
 
 def _get_prices(tree: FeederTree, position: Position, sites: list[int]) -> Int64Array:
     return np.asarray(position.get_node_prices(tree)[0][tree.site_nodes[sites], np.arange(MARKET_COUNT)])
-
-
-def list_denials(
-    sites: Sequence[int], certified_rows_w: Int64Array, other_prices: Int64Array
-) -> list[Denial]:
-    """The arrays are by site and market."""
-    return [
-        Denial(site, tuple(certified_rows_w[site].tolist()), tuple(other_prices[site].tolist()))
-        for site in sites
-    ]
 
 
 def charge_denials(denials: Sequence[Denial], power_w: Int64Array, prices: Int64Array) -> list[Posting]:
@@ -198,9 +232,8 @@ def charge_denials(denials: Sequence[Denial], power_w: Int64Array, prices: Int64
     """
     amounts_micros = np.zeros_like(power_w)
     for denial in denials:
-        change_w, differences = (
-            power_w[denial.site] - denial.certified_row_w,
-            denial.other_prices - prices[denial.site],
-        )
+        change_w = power_w[denial.site] - denial.certified_row_w
+        change_w = _exclude_inherited(change_w, np.array(denial.inherited_w, np.int64))
+        differences = denial.other_prices - prices[denial.site]
         amounts_micros[denial.site] += compute_values(change_w, differences).clip(0)
     return [Posting(LineKind.DENIAL, market, amounts_micros[:, market]) for market in range(MARKET_COUNT)]

@@ -5,9 +5,10 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.core.arithmetic import ZERO_PAIR
 from gridquorum.market.core.packed_tables import PackedColumn, PackedTable
 from gridquorum.market.migration import layout_4
-from gridquorum.market.migration.copying import copy_record
+from gridquorum.market.migration.copying import copy_record, unpack_array
 from gridquorum.market.migration.step_4.past_prices import recover_past_prices
 from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices, migrate_utility_accounts
 from gridquorum.market.reconciliation.day_validation import DayValidation
@@ -22,8 +23,10 @@ from gridquorum.market.settlement.interval_terms import (
 )
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.settlement.penalties import FeeCounts, Penalties
+from gridquorum.market.settlement.positions import Position, ProvisionalTrade
 from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.settlement.suspense import UNKNOWN_INTERVAL, SuspenseAccounts
+from gridquorum.market.settlement.uncertified_trades import Denial
 from gridquorum.market.settlement.waterfall import Allocation
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import MARKET_COUNT
@@ -45,9 +48,18 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
         rulings=_migrate_rulings(days.run.rulings),
     )
     terms = {interval: _migrate_terms(members, interval, item) for interval, item in days.terms.items()}
+    denied_trades = old.settlement.penalties.denied_trades
+    gains_micros = {
+        interval: {site: trade.gain_micros for site, trade in trades.items()}
+        for interval, trades in denied_trades.items()
+    }
     return copy_record(
         old.settlement,
         Settlement,
+        positions={
+            interval: _migrate_position(item, denied_trades.get(interval, {}))
+            for interval, item in old.settlement.positions.items()
+        },
         days=copy_record(
             days,
             OpenDays,
@@ -58,10 +70,26 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
                 old.settlement.price_history, days.days[0].first_interval, days.next_interval
             ),
         ),
-        penalties=copy_record(old.settlement.penalties, Penalties, fee_counts=FeeCounts()),
+        penalties=copy_record(
+            old.settlement.penalties, Penalties, fee_counts=FeeCounts(), denied_trades=gains_micros
+        ),
         clearing=_migrate_clearing(old.settlement.clearing),
         invoices=migrate_invoices(old.settlement),
         baseline_positions={},
+    )
+
+
+def _migrate_position(old: layout_4.Position, denied_trades: dict[int, layout_4.DeniedTrade]) -> Position:
+    """Rules 4 have counted a denier's whole change since the last final trade as denied."""
+    if (trade := old.provisional) is None:
+        return copy_record(old, Position, provisional=None)
+    final = trade.final and _migrate_position(trade.final, {})
+    changes_w = unpack_array(old.packed_power_w, MARKET_COUNT) - (final.power_w if final else 0)
+    denied_w = {site: item.change_w for site, item in denied_trades.items()}
+    denied_w |= {site: tuple(changes_w[site].tolist()) for site in trade.deniers}
+    denied_w = {site: change_w for site, change_w in sorted(denied_w.items()) if any(change_w)}
+    return copy_record(
+        old, Position, provisional=copy_record(trade, ProvisionalTrade, final=final, denied_w=denied_w)
     )
 
 
@@ -75,6 +103,8 @@ def _migrate_terms(members: Members, interval: int, old: layout_4.IntervalTerms)
         copy_record(
             old,
             IntervalTerms,
+            position=_migrate_position(old.position, {}),
+            denials=tuple(copy_record(item, Denial, inherited_w=ZERO_PAIR) for item in old.denials),
             claims=claims,
             rulings=_migrate_rulings(old.rulings),
             liable_cases=(),
