@@ -136,17 +136,21 @@ def test_backdated_join_refunds_the_neighbours_while_its_feeder_has_a_case(theft
     district.gains[1, 0, theft_start:102] = 0.5
     ledger = settle_late_join(district, start, [GapRuling(2, Verdict.SITE_LIABLE, 1)], HORIZON + 8)
     stolen_micros = 200 * (district.true_wh - district.metered_wh)[1, 0].sum()
-    # Until the ruling, the balance's steady error still has up to 2 kWh of the joiner in each interval.
-    error_micros = 9 * 200 * 2_000
+    error_micros = 200 * 2_000
     assert ledger.sum_lines(LineKind.RESTITUTION)[1] == pytest.approx(stolen_micros, abs=error_micros)
     assert np.abs(ledger.sum_lines(LineKind.FEEDER_LOSS)).max() < error_micros
 
 
-@mark_known_bug("journal/bugs/bug-late-energy-refunds-other-site.md")
-def test_join_during_a_theft_removes_the_joiner_from_the_steady_error():
-    district = create_joiner_district(0, 2_000)
-    district.gains[1, 0, HORIZON:102] = 0.5
-    ledger = settle_late_join(district, 0, [GapRuling(2, Verdict.SITE_LIABLE, 1)], HORIZON + 8)
+@pytest.mark.parametrize("check_meter_gain", [1, 0.995, 1.005])
+@pytest.mark.parametrize(
+    ("start", "theft_start"), [(0, HORIZON), (0, 90), (0, HORIZON + 2), (88, HORIZON), (92, 90)]
+)
+def test_join_during_a_theft_removes_the_joiner_from_the_steady_error(start, theft_start, check_meter_gain):
+    """The steady error has learned all of the joiner's draw, a part of it, or none."""
+    district = create_joiner_district(start, 2_000)
+    district.gains[1, 0, theft_start:102] = 0.5
+    district.gains[district.grid + 2, 0] = check_meter_gain
+    ledger = settle_late_join(district, start, [GapRuling(2, Verdict.SITE_LIABLE, 1)], HORIZON + 8)
     stolen_micros = 200 * (district.true_wh - district.metered_wh)[1, 0].sum()
     assert ledger.sum_lines(LineKind.RESTITUTION)[1] == pytest.approx(stolen_micros, rel=0.01)
 

@@ -27,6 +27,7 @@ from gridquorum.market.reconciliation.day_validation import (
     select_intervals,
 )
 from gridquorum.market.reconciliation.findings import Finding
+from gridquorum.market.reconciliation.gap_monitors import deduct_joiners
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.charges import (
     GapValues,
@@ -48,6 +49,7 @@ from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
 from gridquorum.market.settlement.late_refunds import (
     assign_late_refunds,
     count_late_intervals,
+    estimate_learned_wh,
     move_late_refunds,
 )
 from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, share_pools, sum_postings
@@ -157,6 +159,10 @@ def advance_run(
     run: FinalRun, history: History, terms: Sequence[IntervalTerms], meter_count: int = MAX_STEP_METER_COUNT
 ) -> tuple[FinalRun, History, FinalOutput]:
     """Do one step. `terms` is by index of the run's window. The run has ended once it outputs its summary."""
+    if (run.validation.phase, run.validation.cursor) == (Phase.CHECK, 0):
+        learned_wh = estimate_learned_wh(run.validation, run.opening_anchors, history.suspense)
+        monitors = deduct_joiners(run.validation.network, history.meters.monitors, learned_wh)
+        history = replace(history, meters=replace(history.meters, monitors=monitors))
     if run.validation.phase != Phase.DONE:
         step = advance_validation(run.validation, history.meters, [item.plan for item in terms], meter_count)
         return (

@@ -18,6 +18,7 @@ from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.installations import NO_INDEX, Anchors
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.reconciliation.day_validation import DayValidation
+from gridquorum.market.reconciliation.gaps import BASELINE_SAMPLE_COUNT
 from gridquorum.market.reconciliation.residuals import get_band_ppm
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.charges import sum_residuals
@@ -28,7 +29,7 @@ from gridquorum.market.settlement.utility_accounts import EnergySpan
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.final_bills import Pool
-from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKET_COUNT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 
 class _Share(NamedTuple):
@@ -193,6 +194,24 @@ def count_late_intervals(day: DayValidation, anchors: Anchors) -> Int64Array:
     counts = 0 * day.late.energy_wh
     np.maximum.at(counts, *_list_earlier_values(day, anchors.price_counts * anchors.is_estimated))
     return np.asarray(counts * (day.late.energy_wh != 0))
+
+
+def estimate_learned_wh(day: DayValidation, anchors: Anchors, suspense: SuspenseAccounts) -> Int64Array:
+    """Return by site and market the late energy per interval that its balance took for a steady error.
+
+    That error is a running mean of the intervals before a doubt. Late energy counts evenly over its own.
+    """
+    network, end_interval = day.network, day.window.first_interval
+    counts = count_late_intervals(day, anchors)[: network.site_count]
+    learned_wh = np.zeros_like(counts)
+    for site, market in np.argwhere(counts).tolist():
+        count, node = counts.item(site, market), network.site_nodes.item(site, market)
+        doubted_count = end_interval - suspense.first_intervals.get(node, end_interval)
+        sample_count = min(max(count - doubted_count, 0), HORIZON)
+        mean_wh = day.late.energy_wh.item(site, market) // count
+        unlearned_wh = mean_wh * (BASELINE_SAMPLE_COUNT - 1) ** sample_count
+        learned_wh[site, market] = mean_wh - unlearned_wh // BASELINE_SAMPLE_COUNT**sample_count
+    return learned_wh
 
 
 def _find_pooled_nodes(day: DayValidation, suspense: SuspenseAccounts) -> Mask:
