@@ -19,8 +19,13 @@ The final run [charges a shell](bug-phantom-supply-pays.md) whose meter shows no
 **An outage after the cut** was still free. The exemption only asked whether the meter had ever shown what the cut left, which was 10 kW of 400, and the plant had run before its outage.
 A cut now excuses a site only while it also keeps bidding the cut row. One that withdraws that too pays what it would have paid without the cut, as does an honest plant that fails.
 
-**Still open:** A plant of 10 kW that has sold 400 kW, and follows its cut row, has the entries of the honest one. Ranges by interval would avoid the cut, but
-change every request and the site's solver, and were not built. `test_surplus_in_one_interval_leaves_the_supply_that_is_sold_for_another` is expected to fail.
+**A plant that is too small**, with 10 kW for a sale of 400 kW, could follow its cut row and had the entries of the honest one. So the cut now leaves that sale in force.
+If a site has sold supply beyond its metered range for an interval without a surplus, a retry gives it `Request.min_power_w`, a lower limit in the failing intervals.
+That limit first removes what the site has added, then what it has sold there, and then the margin. It applies to an added excess too, since each later solve finds the plant's minimum output added to its cut row.
+Admission does not check it. A site that bids below it has added to its row, so the next retry cuts its whole range, and it pays for that withdrawal.
 
-**Test:** `tests/market/test_standby_plant.py`, `test_false_surplus_cuts_only_the_liar`, `test_cut_excuses_no_part_of_a_later_outage` and
+**Cost:** One byte in each request, and one more retry for a site that ignores the limit. The last two retries still cut whole ranges, so that every solve ends. Liars that use up the first four in one solve can still provoke that.
+
+**Test:** `tests/market/test_standby_plant.py`, `test_false_surplus_cuts_only_the_liar`, `test_provoked_surplus_saves_a_plant_that_is_too_small_nothing`,
+`test_cut_excuses_no_part_of_a_later_outage` and
 `test_imposed_cut_of_supply_is_marked_and_not_charged`.

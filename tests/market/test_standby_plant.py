@@ -4,7 +4,9 @@ import copy
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gridquorum.market.solve import containment
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
@@ -13,7 +15,6 @@ from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks.test_money import sum_lines
-from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -80,6 +81,13 @@ def test_false_surplus_cuts_only_the_liar(min_kw):
     assert list_final_failures(district) == []
 
 
+@pytest.fixture
+def range_cuts(monkeypatch):
+    """The first retry cuts whole ranges, as the last ones do."""
+    monkeypatch.setattr(containment, "INTERVAL_CUT_COUNT", 0)
+
+
+@pytest.mark.usefixtures("range_cuts")
 def test_imposed_cut_of_supply_is_marked_and_not_charged():
     """The works bids no draw for one interval, in which the plant's minimum output is then a surplus."""
     district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1])
@@ -92,17 +100,60 @@ def test_imposed_cut_of_supply_is_marked_and_not_charged():
     assert sum_lines(district, STANDBY, LineKind.DEVIATION_ADDER, bills=slice(1, 2)) == 0
 
 
-@mark_known_bug("a range applies to every interval, so the cut also withdraws the supply for the peak")
-def test_surplus_in_one_interval_leaves_the_supply_that_is_sold_for_another():
+@pytest.mark.parametrize("load_kw", [30, 5], ids=["excess", "margin"])
+def test_surplus_in_one_interval_leaves_the_supply_that_is_sold_for_another(load_kw):
     """A plant that is too small for the peak could otherwise have its sale cancelled without a charge."""
     district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1])
-    change_forecast(district, 5, WORKS, "load", 30)
+    change_forecast(district, 5, WORKS, "load", load_kw)
     assert get_max_supply_kw(district) == pytest.approx(400, abs=30)
+    cut_cells = np.argwhere(district.state.schedule.plan.is_cut).tolist()
+    assert [STANDBY, ELECTRICITY, CHANGED_INTERVAL - 1] in cut_cells
+    assert list_final_failures(district) == []
 
 
+def limit_supply(district, supply_w):
+    buildings = district.physics.buildings
+    adopt_set_points = buildings.adopt_set_points
+    buildings.adopt_set_points = lambda site, interval, draw_w: adopt_set_points(
+        site, interval, draw_w.clip(-supply_w) if site == STANDBY else draw_w
+    )
+
+
+def test_provoked_surplus_saves_a_plant_that_is_too_small_nothing():
+    """It has 10 kW, and its sale for the peak outlasts two rolls, which cut it again."""
+    charges_micros = []
+    for load_kw in (800, 30):
+        district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[2], day_count=2)
+        limit_supply(district, 10_000)
+        change_forecast(district, 5, WORKS, "load", load_kw)
+        district.run_until(29)
+        assert get_max_supply_kw(district) > 370
+        district.run_until(49)
+        charges_micros.append(sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY))
+    assert charges_micros[1] == pytest.approx(charges_micros[0], rel=0.1)
+    assert charges_micros[0] > 0
+
+
+@pytest.mark.parametrize("load_kw", [30, 5], ids=["excess", "margin"])
+def test_plant_that_ignores_the_cut_of_an_interval_loses_its_range_and_pays(load_kw):
+    district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1])
+    agent = district.agents[STANDBY]
+    create_problem = agent._create_problem
+    agent._create_problem = lambda solve, request, header: create_problem(
+        solve, replace(request, min_power_w=None), header
+    )
+    limit_supply(district, 10_000)
+    change_forecast(district, 5, WORKS, "load", load_kw)
+    assert list_final_failures(district) == []
+    assert get_max_supply_kw(district) < 30
+    district.run_until(34)
+    assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0
+
+
+@pytest.mark.usefixtures("range_cuts")
 @pytest.mark.parametrize("has_outage", [False, True])
 def test_phantom_supply_that_a_provoked_cut_removes_is_charged(has_outage):
-    """The shell bids like the plant of the previous test, but never supplies anything."""
+    """The shell bids like a standby plant, but never supplies anything."""
     events = [DeviceOutage(("standby",), "generator", at_minute=8)] if has_outage else []
     district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1], events=events)
     if not has_outage:
@@ -112,6 +163,7 @@ def test_phantom_supply_that_a_provoked_cut_removes_is_charged(has_outage):
     assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0
 
 
+@pytest.mark.usefixtures("range_cuts")
 @pytest.mark.parametrize("outage_minute", [7, 13])
 def test_cut_excuses_no_part_of_a_later_outage(outage_minute):
     """The plant runs until its outage, and so shows more supply than the cut leaves it."""
@@ -251,11 +303,7 @@ def test_corrections_do_not_widen_a_range_by_supply_that_no_reading_has_shown():
             supplies_w.append(-schedule.plan.power_w[STANDBY, ELECTRICITY].min())
 
     district = start_district(sites, on_block=record_supply)
-    buildings = district.physics.buildings
-    adopt_set_points = buildings.adopt_set_points
-    buildings.adopt_set_points = lambda site, interval, draw_w: adopt_set_points(
-        site, interval, draw_w.clip(-150_000) if site == STANDBY else draw_w
-    )
+    limit_supply(district, 150_000)
     district.run_until(59)
     supplies_w.clear()
     district.run_until(65)

@@ -367,6 +367,8 @@ class Request(Record, frozen=True):
     terms_round: Counter = 1
     # None if the site is to keep the on/off decisions of its last published bid.
     stage: CommitmentStage | None = None
+    # Only if a retry has cut the site's supply in single intervals: the lowest values that it is to bid.
+    min_power_w: PowerVector | None = None
 
     @property
     def last_settled_round(self) -> int:

@@ -481,6 +481,7 @@ class AgentCore:
         limits = request.limits
         limits_w = None if limits is None else np.concatenate(stack_bounds([limits.allowed]), -1)[0]
         margins_w = None if request.margins_w is None else decode_power_vector(request.margins_w)
+        min_power_w = None if request.min_power_w is None else decode_power_vector(request.min_power_w)
         shift_signs = scheduled_w = remainder = None
         if self.row is not None:
             offset = solve.first_interval - self.row.first_interval
@@ -502,7 +503,7 @@ class AgentCore:
                 remainder = remainder._replace(later_bounds_w=bounds_w)
         self.planner.ramp_excesses_w = solve.ramp_excesses_w
         return self.planner.create_problem(
-            solve.first_interval, shift_signs, scheduled_w, limits_w, margins_w, remainder
+            solve.first_interval, shift_signs, scheduled_w, limits_w, margins_w, remainder, min_power_w
         )
 
     def _compute_own_mean_w(self, interval: int) -> int:

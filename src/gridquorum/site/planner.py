@@ -140,6 +140,7 @@ class SitePlanner:
         trading_limits_w: Int64Array | None = None,
         margins_w: Int64Array | None = None,
         remainder: Remainder | None = None,
+        min_power_w: Int64Array | None = None,
     ) -> LocalProblem:
         """Freeze the inputs of a solve that plans HORIZON intervals from `first_interval` on.
 
@@ -152,10 +153,19 @@ class SitePlanner:
         if self.has_grid and shift_signs is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shift_signs, scheduled_w)
         is_ramp_relaxed = any(self.ramp_excesses_w) and self._has_ramp and remainder is None
-        if rescheduling is None and margins_w is None and remainder is None and not is_ramp_relaxed:
+        if (
+            all(item is None for item in (rescheduling, margins_w, remainder, min_power_w))
+            and not is_ramp_relaxed
+        ):
             return self._reuse_problem(first_interval)
         return self._build_problem(
-            first_interval, rescheduling, trading_limits_w, margins_w, remainder, is_ramp_relaxed
+            first_interval,
+            rescheduling,
+            trading_limits_w,
+            margins_w,
+            remainder,
+            is_ramp_relaxed,
+            min_draw_kw=None if min_power_w is None else min_power_w / W_PER_KW,
         )
 
     def prepare_problem(self, first_interval: int) -> None:

@@ -11,18 +11,20 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.credit.ranges import clip_to_range, measure_range
+from gridquorum.market.credit.ranges import SUPPLY, clip_to_range, measure_range
 from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.failures import exceeds_shift, find_failing_excesses, find_silent_sites
 from gridquorum.market.solve.solve import Containment, Solve
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.payloads import Bid
-from gridquorum.protocol.units import DAY_MS, HORIZON, Int64Array
+from gridquorum.protocol.units import DAY_MS, HORIZON, MAX_POWER_W, Int64Array
 
 MAX_CONTAINMENT_COUNT: Final = 6
 # This many retries narrow only the ranges of sites that have bid beyond them.
 TARGETED_CONTAINMENT_COUNT: Final = 2
+# This many retries cut sold supply only in the failing intervals.
+INTERVAL_CUT_COUNT: Final = MAX_CONTAINMENT_COUNT - 2
 # A plan's mean draw has risen if it exceeds the last row's by this fraction of the metered range.
 RISE_DIVISOR: Final = 16
 
@@ -41,7 +43,8 @@ def plan_containment(
     Only a bid in a failing zone and interval counts. The last plan was balanced, so the excesses that were
     added since then go first, and then the traded ones. The ranges' margins go last, and only those of the
     sites that had an excess, or all if the solve has a violator. A silent site cannot move its excess to
-    another interval, so its first cut applies only to the failing ones.
+    another interval, so its first cut applies only to the failing ones. So do the cuts of a site that has
+    sold supply for other intervals, while it follows them.
     """
     bids, excess_w = solve.bids, find_failing_excesses(solve, tolerance_w)
     last = solve.task.containment or create_containment(bids)
@@ -58,6 +61,9 @@ def plan_containment(
 
     is_added, has_no_margin = (power_w - bids.held_w) * signs > tolerance_w, last.has_no_margin
     has_excess = has_added = find_excesses(bids.limits.metered_w, signs * is_added)
+    # What a cut in single intervals leaves of the supply.
+    floors_w = np.minimum(-bids.limits.metered_w[..., SUPPLY, None], bids.held_w)
+    is_in_margin = np.zeros_like(has_added)
     is_unannounced = is_unannounced & ~has_added.any((1, 2))
     held_sites = np.flatnonzero(
         (is_suspended | is_unannounced | bids.find_contradictions()) & is_added.any((1, 2))
@@ -67,14 +73,22 @@ def plan_containment(
     is_narrowed = last.is_narrowed & (is_failing | ~is_failing[..., ::-1]) | last.had_excess
     if not (has_added.any() or held_sites or (last.is_narrowed & ~is_narrowed).any()):
         has_excess = find_excesses(bids.limits.metered_w, signs)
+        floors_w = -bids.limits.metered_w[..., SUPPLY, None]
         if not has_excess.any():
             has_violator = (is_suspended & (bids.violation_counts > 0)).any()
-            is_in_margin = find_excesses(bids.limits.history_w, signs) & (last.had_excess | has_violator)
+            is_cut, floors_w = last.had_excess | has_violator, -bids.limits.history_w[..., SUPPLY, None]
+            is_cut[list(last.min_power_w), :, SUPPLY] = True
+            is_in_margin = find_excesses(bids.limits.history_w, signs) & is_cut
             # The solve is repeated when a silent site returns, which may make a further cut needless.
             missing_w = (bids.bounds_w.sum(2) * is_failing.any(2))[find_silent_sites(solve)].sum()
             if not is_in_margin.any() or missing_w >= np.abs(excess_w).max():
                 return _restore_cut_rows(bids, last, signs)
-            has_no_margin = has_no_margin | is_in_margin
+    is_beyond = (has_excess | is_in_margin)[..., SUPPLY, None] & (signs < 0) & (power_w < floors_w)
+    if solve.correction is not None:  # The first value may always reach the held one.
+        is_beyond[..., 0] &= floors_w[..., 0] <= bids.held_w[..., 0]
+    min_power_w, is_spared = _cut_intervals(bids, last, np.where(is_beyond, floors_w, -MAX_POWER_W), signs)
+    is_narrowed, has_excess = is_narrowed | has_excess & is_spared, has_excess & ~is_spared
+    has_no_margin = has_no_margin | is_in_margin & ~is_spared
     is_clipped = last.is_clipped
     if last.count < TARGETED_CONTAINMENT_COUNT:
         is_first_cut = (bids.is_silent & has_excess.any((1, 2)) & ~is_clipped.any((1, 2)))[:, None, None]
@@ -93,7 +107,27 @@ def plan_containment(
         sorted({*last.held_sites, *held_sites}),
         last.count + 1,
         is_clipped,
+        min_power_w,
     )
+
+
+def _cut_intervals(
+    bids: BidTable, last: Containment, floors_w: Int64Array, signs: Int64Array
+) -> tuple[dict[int, Int64Array], Mask]:
+    """Return the next `min_power_w`, and the ranges that stay because it has taken in their `floors_w`.
+
+    A narrower range would also cancel the supply that is sold for the other intervals, without a charge.
+    """
+    min_power_w, is_spared = dict(last.min_power_w), np.zeros_like(last.had_excess)
+    if last.count >= INTERVAL_CUT_COUNT:
+        return min_power_w, is_spared
+    has_sold = ((bids.held_w < -bids.limits.metered_w[..., SUPPLY, None]) & (signs >= 0)).any(2)
+    is_eligible = has_sold & (floors_w > -MAX_POWER_W).any(2) & ~bids.is_silent[:, None]
+    for site in np.flatnonzero(is_eligible.any(1)).tolist():
+        last_w = last.min_power_w.get(site, -MAX_POWER_W)
+        if (bids.answers.power_w[site] >= last_w).all():
+            min_power_w[site], is_spared[site, :, SUPPLY] = np.maximum(last_w, floors_w[site]), True
+    return min_power_w, is_spared
 
 
 def _restore_cut_rows(bids: BidTable, last: Containment, signs: Int64Array) -> Containment | None:

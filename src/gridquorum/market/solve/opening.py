@@ -43,7 +43,10 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
     standing_w = compute_held_vectors(state.schedule, state.membership.declarations, task.first_interval)
     limits = _compute_ranges(state, block.time_ms, task, bounds_w, standing_w)
     contained_sites = get_quarantined_sites(state.credit.cases)
+    min_power_w = task.containment.min_power_w if task.containment else {}
     if task.containment is not None:
+        for site, min_w in min_power_w.items():
+            standing_w[site] = np.maximum(standing_w[site], min_w)
         np.copyto(standing_w, clip_to_range(standing_w, limits.metered_w), where=task.containment.is_clipped)
         kept_w = measure_range(standing_w) * ~task.containment.had_excess
         limits = limits.remove_excess(task.containment.is_narrowed, task.containment.has_no_margin, kept_w)
@@ -112,6 +115,7 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
             correction,
             encode_stages(topology.tree, task.staging),
             later_bounds_w,
+            min_power_w,
         ),
         margins=margins,
         correction=correction,

@@ -28,7 +28,7 @@ class RequestTerms(Struct, frozen=True):
 
     limits_and_salts: Encoded
     margins_and_corrections: Encoded
-    stages: Encoded
+    stages_and_min_powers: Encoded
 
 
 def encode_terms(
@@ -38,6 +38,7 @@ def encode_terms(
     correction: Correction | None,
     stages: Encoded,
     later_bounds_w: Int64Array | None,
+    min_power_w: dict[int, Int64Array],
 ) -> RequestTerms:
     """`margins_w` is by grid connection. A single-interval correction has `later_bounds_w`."""
     columns: list[Numbers | Encoded] = []
@@ -47,10 +48,8 @@ def encode_terms(
             # A SiteLimits has two tuples, of a Bounds per market.
             lengths = (2,) * (not columns) + (MARKET_COUNT,) * (market == 0) + (2,)
             columns += Numbers(range_w[:, market, DRAW], lengths), Numbers(range_w[:, market, SUPPLY])
-    margin_indexes = np.zeros(len(salts), np.int64)
-    margin_indexes[list(margins_w)] = range(1, 1 + len(margins_w))
-    margins = Encoded.from_values((None, *margins_w.values())).select(margin_indexes)
-    corrections = Encoded.from_values([None]).select(np.zeros_like(margin_indexes))
+    margins, corrections = _encode_by_site(margins_w, len(salts)), _encode_by_site({}, len(salts))
+    min_powers = {site: encode_power_vector(power_w) for site, power_w in min_power_w.items()}
     if correction is not None:
         corrections = Encoded.from_values(
             SiteCorrection(
@@ -62,8 +61,17 @@ def encode_terms(
             for site, expected_w in enumerate(correction.expected_w.tolist())
         )
     return RequestTerms(
-        join_columns(*columns, Encoded.from_values(salts)), join_columns(margins, corrections), stages
+        join_columns(*columns, Encoded.from_values(salts)),
+        join_columns(margins, corrections),
+        join_columns(stages, _encode_by_site(min_powers, len(salts))),
     )
+
+
+def _encode_by_site(values: dict[int, bytes], site_count: int) -> Encoded:
+    """A site without an item of `values` has None."""
+    indexes = np.zeros(site_count, np.int64)
+    indexes[list(values)] = range(1, 1 + len(values))
+    return Encoded.from_values((None, *values.values())).select(indexes)
 
 
 def _encode_bounds(lower_w: Int64Array, upper_w: Int64Array) -> tuple[bytes, bytes]:
@@ -97,6 +105,6 @@ def build_request_document(
         Numbers(tracker.skipped_rounds[sites]),
         terms.margins_and_corrections.select(sites),
         Numbers(tracker.terms_rounds[sites]),
-        terms.stages.select(sites),
+        terms.stages_and_min_powers.select(sites),
     )
     return Document(leaves, hash_leaves(leaves), hash_level)

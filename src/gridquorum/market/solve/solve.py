@@ -67,6 +67,8 @@ class Containment(Struct, frozen=True):
     count: int
     # By site, market and interval: where a silent site is held within its metered range.
     is_clipped: Mask
+    # By site that keeps its supply outside the failing intervals: the lowest values that it is to bid.
+    min_power_w: dict[int, Int64Array] = field(default_factory=dict)
 
     def list_curtailed_sites(self) -> tuple[int, ...]:
         """Return the sites that have lost their excess without having added to it."""
@@ -457,10 +459,16 @@ class Solve(Struct, frozen=True, dict=True):
         rounds = np.where(self.is_shared_limit, self.offer_round, rounds)
         curtailed_sites = task.containment.list_curtailed_sites() if task.containment else ()
         is_cut = self.bids.find_cuts(task.containment.is_clipped if task.containment else None)
-        for site, cut_w in task.fallback_cuts_w.items():
-            if not self.bids.answered_rounds[site]:
-                is_cut = np.zeros(power_w.shape, np.bool_) if is_cut is None else is_cut
-                is_cut[site] |= cut_w != 0
+        cuts = [
+            (site, cut_w != 0)
+            for site, cut_w in task.fallback_cuts_w.items()
+            if not self.bids.answered_rounds[site]
+        ]
+        if task.containment:
+            cuts += ((site, power_w[site] <= min_w) for site, min_w in task.containment.min_power_w.items())
+        for site, is_site_cut in cuts:
+            is_cut = np.zeros(power_w.shape, np.bool_) if is_cut is None else is_cut
+            is_cut[site] |= is_site_cut
         terms = self.margins.published, self.correction, is_cut, curtailed_sites, self.is_certified
         overdue_count = (task.overdue_count + 1) * (not self.is_certified)
         return (

@@ -73,12 +73,15 @@ class OptimizerPlanner(SitePlanner):
         trading_limits_w: Int64Array | None = None,
         margins_w: Int64Array | None = None,
         remainder: Remainder | None = None,
+        min_power_w: Int64Array | None = None,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval, account_unit_value=self.account_unit_value)
         limits_w = self._limits_w
         if trading_limits_w is not None:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
         bounds_w = expand_limits(limits_w, self._limits_w, remainder)
+        if min_power_w is not None:
+            bounds_w[0] = min_power_w.clip(*bounds_w)
         lower_kw, upper_kw = bounds_w / W_PER_KW
         if remainder is None:
             step = self._optimizer.start_solve(first_interval, lower_kw, upper_kw)
