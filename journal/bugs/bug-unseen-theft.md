@@ -22,3 +22,13 @@ and still learns four times as much of a timing error, so it was not taken.
 **Tests.** `tests/market/test_unseen_theft.py` has each theft and its twin.
 
 **How it was closed.** A meter's card now [states its resolution](../meter-admission.md), so an idle register no longer passes for a coarse one: `test_theft_beside_an_idle_meter_opens_a_case_within_two_hours` passes, and its twin opens no case. The first two thefts are a [limit of the design](../../docs/limits.md#theft-within-the-meters-tolerance). The theft of heat remains a known issue, with a test that is expected to fail, since founding and joining could require a check meter for heat.
+
+**Two attempts for heat**, with a works that draws 800 kW, and reads 25% low or really draws 200 kW less:
+
+| Option | Theft | Lower load | Why not |
+| --- | --- | --- | --- |
+| A heat balance for the district (`has_balance`) | A case after 2 intervals | A case after 2 intervals | It flags the honest twin, whose heat stays in the network. |
+| The works behind a feeder | A case after 2 intervals | None in 24 | It needs a physical check meter. |
+
+So only that meter separates the two (`test_theft_of_heat_behind_a_feeder_opens_a_case_and_a_lower_load_does_not`). Refusing cards with heat and no feeder was not built.
+It would not help the sites that are members already, and a district without such a meter could admit no further site with heat.

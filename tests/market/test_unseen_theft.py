@@ -26,10 +26,12 @@ def change_loads(district, factors):
     district.run(int(district.time_ms >= district.start_ms))
 
 
-def start_heat_district():
+def start_heat_district(has_feeder=False):
     works = plant_district.create_site("works", plant_district.create_load(800, "heat"), heat=(1000, 0))
+    scenario = create_scenario([1])
+    works = replace(works, feeder=scenario.sites[0].feeder) if has_feeder else works
     sites = works, plant_district.create_boiler_site(1000), plant_district.create_grid_site(100, 100)
-    district = MeteredDistrict(replace(create_scenario([1]), sites=sites, feeders=()))
+    district = MeteredDistrict(replace(scenario, sites=sites, feeders=scenario.feeders if has_feeder else ()))
     power_w = np.zeros((len(sites), 2, HORIZON))
     power_w[:2, 1] = [[800_000], [-800_000]]
     district.publish(power_w)
@@ -43,6 +45,16 @@ def test_theft_of_heat_without_a_feeder_opens_a_case():
     district.physics.meters[0].adversaries.append(ScaledMeter(0.75))
     district.run(HORIZON - 8)
     assert district.flags
+
+
+def test_theft_of_heat_behind_a_feeder_opens_a_case_and_a_lower_load_does_not():
+    honest, district = start_heat_district(has_feeder=True), start_heat_district(has_feeder=True)
+    honest.physics.start_event(LoadStep(sites=("works",), market="heat", delta_kw=-200, at_minute=0))
+    district.physics.meters[0].adversaries.append(ScaledMeter(0.75))
+    honest.run(24)
+    district.run(2)
+    assert honest.flags == []
+    assert [flag.rule for flag in district.flags] == ["feeder_gap"]
 
 
 def list_energies_wh(district):
