@@ -22,9 +22,10 @@ A cut now excuses a site only while it also keeps bidding the cut row. One that 
 **A plant that is too small**, with 10 kW for a sale of 400 kW, could follow its cut row and had the entries of the honest one. So the cut now leaves that sale in force.
 If a site has sold supply beyond its metered range for an interval without a surplus, a retry gives it `Request.min_power_w`, a lower limit in the failing intervals.
 That limit first removes what the site has added, then what it has sold there, and then the margin. It applies to an added excess too, since each later solve finds the plant's minimum output added to its cut row.
-Admission does not check it. A site that bids below it has added to its row, so the next retry cuts its whole range, and it pays for that withdrawal.
+In the other intervals the site may add no excess to its row: with a limit in the failing ones alone, one liar could move its excess and use up four retries.
+Admission does not check the limit. A site that bids below it has added to its row, so the next retry cuts its whole range, and it pays for that withdrawal.
 
-**Cost:** One byte in each request, and one more retry for a site that ignores the limit. The last two retries still cut whole ranges, so that every solve ends. Liars that use up the first four in one solve can still provoke that.
+**Cost:** One byte in each request, and one more retry for a site that ignores the limit, so four liars that have sold an excess can do what took six. The last two retries still cut whole ranges, so that every solve ends. Liars that use up the first four in one solve can still provoke that.
 
 **Test:** `tests/market/test_standby_plant.py`, `test_false_surplus_cuts_only_the_liar`, `test_provoked_surplus_saves_a_plant_that_is_too_small_nothing`,
 `test_cut_excuses_no_part_of_a_later_outage` and

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.solve import containment
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HORIZON
@@ -148,6 +149,22 @@ def test_plant_that_ignores_the_cut_of_an_interval_loses_its_range_and_pays(load
     assert get_max_supply_kw(district) < 30
     district.run_until(34)
     assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0
+
+
+def test_cut_of_an_interval_lets_no_excess_move_to_another():
+    district, floors_w = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1]), []
+    agent = district.agents[STANDBY]
+    create_problem = agent._create_problem
+
+    def record_floor(solve, request, header):
+        if request.min_power_w is not None:
+            floors_w.append(decode_power_vector(request.min_power_w)[ELECTRICITY])
+        return create_problem(solve, request, header)
+
+    agent._create_problem = record_floor
+    change_forecast(district, 5, WORKS, "load", 30)
+    assert floors_w[-1][0] == pytest.approx(-400_000, abs=30_000)
+    assert floors_w[-1][1:].min() > -230_000
 
 
 @pytest.mark.usefixtures("range_cuts")

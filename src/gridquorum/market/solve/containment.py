@@ -121,12 +121,18 @@ def _cut_intervals(
     min_power_w, is_spared = dict(last.min_power_w), np.zeros_like(last.had_excess)
     if last.count >= INTERVAL_CUT_COUNT:
         return min_power_w, is_spared
-    has_sold = ((bids.held_w < -bids.limits.metered_w[..., SUPPLY, None]) & (signs >= 0)).any(2)
+    metered_w = -bids.limits.metered_w[..., SUPPLY, None]
+    has_sold = ((bids.held_w < metered_w) & (signs >= 0)).any(2)
     is_eligible = has_sold & (floors_w > -MAX_POWER_W).any(2) & ~bids.is_silent[:, None]
     for site in np.flatnonzero(is_eligible.any(1)).tolist():
         last_w = last.min_power_w.get(site, -MAX_POWER_W)
         if (bids.answers.power_w[site] >= last_w).all():
-            min_power_w[site], is_spared[site, :, SUPPLY] = np.maximum(last_w, floors_w[site]), True
+            # A site that could move its excess to another interval would use up the retries.
+            sold_w = np.where(
+                is_eligible[site, :, None], np.minimum(bids.held_w[site], metered_w[site]), last_w
+            )
+            min_power_w[site] = np.maximum(np.maximum(last_w, sold_w), floors_w[site])
+            is_spared[site, :, SUPPLY] = True
     return min_power_w, is_spared
 
 
