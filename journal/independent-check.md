@@ -98,7 +98,9 @@ Neither needed a change to finish, only a smaller district.
 | Replicas and audit | Identical and clean | Identical and clean |
 
 **Both exited 1**, each by the one bold value, and no limit was changed. The slow restart was probably the load. The charge is probably an error of sampling: it runs from about 65% by day to under 10% at night,
-a week has about 16 sampled solves, and the two weeks look alike at most times of day. A median of so few jumps between those levels. Comparing equal times of day would test the trend; that is not done.
+a week has about 16 sampled solves, and the two weeks look alike at most times of day. A median of so few jumps between those levels. Comparing equal times of day tests the trend.
+
+With that comparison the same command **exits 0** at 1a4c98ae, on a busy machine: 1,702 solves without a failure, a change in the charge of -3.9 points, and a slowest restart of 1.9 s. The medians of the two weeks, 55% and 51%, would have passed too.
 
 ## The repeat on 32 cores
 At 93f95768, with little other load, all seven campaigns passed: 31 validators with ten Byzantine ones and 40 sites, on/off plant, a final run, lying sites with lost disks and floods, lossy links, live services and the hub.
