@@ -19,7 +19,7 @@ No schedule shows that trade, so the bill states it for the site's statement.
 
 The first version also booked a baseline for drift, and guessed the mean of a site without readings. That [moved money between sites](bug-late-meter-gets-false-baseline.md). A site trades each error of its baseline at the correction's price, so now every meter must have proved its mean.
 
-**Cost.** Until then, each block with readings counts all of the interval's spans again. A corrected interval still has no fees, so relief that a site does not deliver is only traded back.
+**Cost.** Until then, each block with readings counts all of the interval's spans again. Deviations from a baseline pay fees, although no site has promised it, since [waiving them pays for unused power](bug-unused-baseline-is-refunded.md).
 
 **Still open.** There is no baseline while a meter is silent or too coarse, or while the next interval has no schedule either, since a correction then has no schedule to amend. The sites' fallback limits are the only protection then.
 For an unread site, the bills would need a price of its own: with a baseline of 0 it pays the correction's price for its whole load, and two such sites that share the unexplained flow trade their errors with each other.

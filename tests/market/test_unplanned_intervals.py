@@ -3,6 +3,7 @@
 import pytest
 
 from gridquorum.market.metering import usage
+from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
 from gridquorum.simulation.events import LoadStep
@@ -73,7 +74,7 @@ def test_step_beyond_a_limit_is_corrected_while_rolls_fail():
     assert Trigger.CORRECTION in start_step(district, 220)
 
 
-def run_with_late_depot(shares, delay_minute, **keys):
+def run_with_late_depot(shares, delay_minute, kinds=(), **keys):
     """The depot draws `shares` of 400 kW in interval 0 and later. Its readings wait until `delay_minute`."""
     district = District(
         create_grid(1000),
@@ -90,7 +91,7 @@ def run_with_late_depot(shares, delay_minute, **keys):
     district.start_event(LoadStep, "plant", market="electricity", delta_kw=220)
     triggers = [solve.trigger for solve in district.run_until(4)]
     district.run_until(18)
-    return triggers, {site: district.sum_lines(site) for site in ("plant", "office", "depot")}
+    return triggers, {site: district.sum_lines(site, *kinds) for site in ("plant", "office", "depot")}
 
 
 @pytest.mark.parametrize("delay_minute", [1, 2.5, 19])
@@ -103,6 +104,17 @@ def test_sites_without_a_step_pay_the_usual_price_whatever_their_next_rows_and_d
         assert amounts["depot"] == pytest.approx(400 * share / 4 * 0.15, abs=0.05)
 
 
+@pytest.mark.parametrize("delta_kw", [-300, -1140])
+def test_unused_baseline_is_not_refunded_at_the_correction_s_price(delta_kw):
+    """The plant's 1,140 kW start the engine at 0.80, and then fall."""
+    district = start_district(profile=(1.2,))
+    district.run_until(4)
+    district.start_event(LoadStep, "plant", market="electricity", delta_kw=delta_kw)
+    district.run_until(18)
+    drawn_kwh = (1140 + delta_kw * 11 / 15) / 4
+    assert district.sum_lines("plant") >= 0.99 * 0.15 * drawn_kwh
+
+
 def test_sites_share_an_excess_of_their_means_by_their_draws():
     """By the depot's first reading, the step has lasted 2 of 5 minutes, and the means sum to 1,038 kW."""
     _, amounts = run_with_late_depot((1, 0), 5)
@@ -112,8 +124,8 @@ def test_sites_share_an_excess_of_their_means_by_their_draws():
 
 @pytest.mark.parametrize("keys", [{"meter_resolution_wh": 1000}, {"meter_sample_age_ms": 1000}])
 def test_meter_s_error_is_not_traded_at_the_correction_s_price(keys):
-    """The tolerance is two units of the coarse register at the usual price."""
-    _, amounts = run_with_late_depot((0.3, 1), 0, **keys)
+    """The tolerance is two units of the coarse register at the usual price. Fees are as with a plan."""
+    _, amounts = run_with_late_depot((0.3, 1), 0, (LineKind.TRADE, LineKind.DEVIATION), **keys)
     assert (amounts["office"], amounts["depot"]) == pytest.approx((330 / 4 * 0.15, 120 / 4 * 0.15), abs=0.3)
 
 

@@ -95,8 +95,6 @@ def check_waivers(ledger, documents, verdict):
             last_interval = (successor.time_ms - 60_000) // wire.INTERVAL_MS
             waived_intervals.update(range(header.time_ms // wire.INTERVAL_MS + 1, last_interval + 1))
     for document in documents:
-        if document.bills[0].baseline:
-            continue
         if document.summary.is_fee_waived and document.interval not in waived_intervals:
             verdict.fail("billed", f"interval {document.interval} waives its fees without a halt")
 

@@ -166,13 +166,12 @@ def create_empty_position(site_count: int, prices: tuple[int, ...]) -> Position:
 
 
 def create_baseline_position(rows_w: Int64Array, prices: tuple[int, ...]) -> Position:
-    """Return the position of sites that have bought `rows_w` at `prices`, without promising them."""
+    """Return the position of sites that have bought `rows_w` at `prices`."""
     return replace(
         create_empty_position(len(rows_w), prices),
         packed_power_w=pack_array(rows_w),
         packed_traded_micros=pack_array(compute_values(rows_w, np.array(prices, np.int64))),
         row_count=len(rows_w),
-        is_fee_waived=True,
     )
 
 

@@ -1,7 +1,7 @@
 """Corrections are measured against rows, so an interval that no schedule covers gets a *baseline*.
 
 Each site's baseline is its metered mean so far, less its share of any excess over a limit. It is traded at
-the usual prices and pays no fees, like that interval's energy. It is booked only once it makes a correction
+the usual prices, and then binds like any other row. It is booked only once it makes a correction
 due, and only if every meter proves its mean: a site would trade any error at the correction's price.
 """
 
