@@ -14,14 +14,16 @@ Letting every first poll decide needs no record, but a restart within the timeou
 
 **Cost.** The record is saved with each write to running plant, every 20 s by default. A batch that has finished under its own control after its timeout gets another run.
 
-## Stores, zones and windowed loads
+**Still open.** A store, zone or windowed load is still assumed to have followed its plan, until it reports its state.
 
-**How it showed.** A shiftable load of 100 kWh whose hour fell into a downtime got none of its energy.
+**Failed attempt.** Each write saved the modelled state and the end of the revert timeout, and the first later poll's power counted for the whole time since. The equipment tester, a model, broke that in three ways, each worse than the bug, so it was undone:
 
-**Fix.** With each write, the record keeps the modelled state and the end of the revert timeout. A poll after that projects the state from there: along the written set-point, and then along the polled power. A later report replaces that start. Correcting the stored plan backwards was not possible, since the issued set-points are kept only as long as a measurement can be dated.
+| Case | With the attempt | Without it |
+| --- | --- | --- |
+| A hall's thermostat, at a duty of 20%, is off at the first poll after 3 h | Heated to 29.0 C, at a hard limit of 26 | 20.0 C |
+| An older copy is restored without a ledger, while a pump follows its set-point | Its 200 kWh count as delivered, and it is switched off | It keeps 100 kW |
+| A crash after 100 s of writes of 0, which were not saved | 12.4 kWh counted, of 1.5 to 1.8 | No estimate |
 
-One poll says little about a thermostat. Its full power for ten hours would put a freezer far below its band, so a zone's own power takes it to the band's edge at most.
+One poll says nothing about the hours before it. A fix needs the device's energy register or its state. `test_zone_whose_thermostat_is_off_at_the_first_poll_is_not_assumed_to_have_left_its_band` and `test_polled_power_that_the_plan_explains_does_not_finish_a_load` keep the first two cases.
 
-**Test.** `test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later` and the three tests after it in `tests/site/test_issued_states.py`.
-
-**Cost.** The record is saved with each write of a power other than 0, unless the device's state is polled. The device's own control is only estimated: a zone whose thermostat is off at the poll counts as off throughout.
+**Expected failure.** `test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later` in `tests/site/test_issued_states.py`.

@@ -10,4 +10,6 @@
 
 **Test.** `test_clearing_an_earlier_default_profile_spares_the_fallback` in `tests/chargers/test_fallbacks.py`.
 
-**Cost.** The first contact takes one call for each stack level and connector. A charger that does not state that key, which OCPP 1.6 requires for smart charging, is still cleared at once.
+**Cost.** The first contact takes one call for each stack level and connector.
+
+**Still open.** A charger that does not state that key, which OCPP 1.6 requires for smart charging, is still cleared at once. That case of the test is an expected failure.

@@ -6,20 +6,18 @@
 
 **Cause.** The limits leave no room for the fallback of a connected charger without a vehicle.
 
-**Options.**
+**Still open.** That room would be unused most of the time. The excess lasts until the new profiles arrive or, without the agent, the old ones expire. `fallback_kw = 0` prevents it, except at a charger that accepts no default profile.
 
-| Option | Result |
-| --- | --- |
-| Reserve each vacant connector's fallback | With the default equal shares, a lone truck at ten chargers of 400 kW gets 40 kW instead of 100. |
-| Lower the permanent fallbacks while the agent runs | They stay low when it is gone. |
-| Begin the default profile with a period of 0 that ends with the limits (chosen) | The whole power is usable, and the chargers still return to their fallbacks. |
+**Failed attempt.** While their power was in use, the agent suspended the fallbacks: each default profile became an absolute one with a first period of 0, which ended with the limits. Where a charger refused that, the limits left room for its fallback. Absolute profiles began a day early. The equipment tester, a model, found five cases that were worse than the bug, so it was undone:
 
-**Fix.** Every connector counts with its default limit, even beside a lower `TxProfile`, since its vehicle may be replaced. The agent suspends the fallbacks when the limits need their power. A limit above its default expires no later than the first time at which returning fallbacks would exceed the sum. A charger with a vehicle that no `TxProfile` controls is not suspended. An absolute profile now begins a day early instead of 5 minutes, since a default that has not begun on a slow clock would be no limit at all.
+| Case | With the attempt, in kW | Without it |
+| --- | --- | --- |
+| One truck at four chargers that reject a second period, with 100 kW of the connection free | 0 | 43 to 45 |
+| A vacant charger rejects one renewal of its suspension | 0, until it reconnects | 43 to 45 |
+| Three chargers keep only a schedule's first period, and the agent is gone | 40, 0, 0 | 40 each |
+| Their clocks are reset to 1970, and the agent is gone | 40, 100, 100, at a limit of 120 | 40 each |
+| One clock is an hour behind, and the agent is gone | 100, 40, 40 | 40 each |
 
-**Wrong guess.** Any limit up to a connector's default seemed free, since that is counted. The closed loop showed sums rising from 120 to 144 kW just after an override of 60. Nothing rises now while the sum is above its maximum.
+So the permanent fallback must depend on neither a clock nor a later period, and an absent vehicle must take no room. `test_vacant_charger_keeps_a_fallback_that_needs_no_clock_and_takes_no_room` in `tests/chargers/test_fallbacks.py` keeps that. An expiring suspension at stack level 1 was not tried; some chargers have only level 0.
 
-**Test.** `test_vehicle_that_plugs_in_keeps_the_sum_within_the_fleets_limit` in `tests/chargers/test_fallbacks.py`, and `tests/chargers/test_closed_loop.py`, which checks the worst later sum after every accepted profile.
-
-**Cost.** A suspended charger gets one more profile every 150 s, and a vehicle that plugs in after the agent has stopped waits up to 300 s. Chargers that accept only one period take the first option for their vacant connectors.
-
-**Still open.** At such a charger, an occupied connector counts only with its `TxProfile`, since its fallback would otherwise cap every other vehicle. If its vehicle is replaced within 300 s of the agent's stop, the sum can exceed its limit. `test_vehicle_that_replaces_another_at_a_one_period_charger_keeps_the_sum` is an expected failure.
+**Test.** `test_vehicle_that_plugs_in_keeps_the_sum_within_the_fleets_limit` in `tests/chargers/test_known_bugs.py`, an expected failure.

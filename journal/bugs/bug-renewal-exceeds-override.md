@@ -6,8 +6,8 @@
 
 **Cause.** The renewal's order compared each limit with the permanent fallback of 60 kW, so 50 kW counted as a low limit.
 
-**Fix.** The expiry follows from the sum that the accepted profiles would have later, as for [a vehicle that plugs in](bug-new-vehicle-exceeds-fleet-limit.md).
+**Fix.** The order holds for the present fallbacks as well as the permanent ones.
 
-**Test.** `test_renewal_that_stops_halfway_keeps_an_override` in `tests/chargers/test_fallbacks.py`.
+**Test.** `test_renewal_that_stops_halfway_keeps_an_override` in `tests/chargers/test_fallbacks.py`, and `tests/chargers/test_closed_loop.py`, which checks the worst later sum after every accepted profile.
 
-**Cost.** None beyond that fix's.
+**Cost.** During an override, a renewal can take three round trips instead of two.

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import datetime
 import json
+import math
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 
 import aiohttp
@@ -80,21 +81,15 @@ class Charger:
         profile = self.find_profile(purpose)
         return profile and profile["chargingSchedule"]["chargingSchedulePeriod"][0]["limit"]
 
-    def get_fallback(self):
-        """Return the default profile's first limit after any suspension."""
-        periods = self.find_profile("TxDefaultProfile")["chargingSchedule"]["chargingSchedulePeriod"]
-        return periods[0]["limit"] or periods[1 % len(periods)]["limit"]
-
-    def get_default_limit(self, time_ms):
+    def compute_limit(self, time_ms):
+        """Return the limit in force when its own clock shows `time_ms`. Only a begun schedule applies."""
+        if self.find_profile() and time_ms < self.get_expiry_ms():
+            return self.get_limit()
         schedule = self.find_profile("TxDefaultProfile")["chargingSchedule"]
-        start_s = datetime.datetime.fromisoformat(schedule.get("startSchedule", "2000-01-01T00Z")).timestamp()
-        periods = schedule["chargingSchedulePeriod"]
-        return [item for item in periods if start_s + item["startPeriod"] <= time_ms / 1000][-1]["limit"]
-
-    def get_highest_limit(self, time_ms):
-        """Return what the present vehicle or a new one could draw at `time_ms`."""
-        has_limit = self.find_profile() and time_ms < self.get_expiry_ms()
-        return max(self.get_limit() if has_limit else 0, self.get_default_limit(time_ms))
+        start = schedule.get("startSchedule")
+        elapsed_s = time_ms / 1000 - datetime.datetime.fromisoformat(start).timestamp() if start else 0
+        limits = [i["limit"] for i in schedule["chargingSchedulePeriod"] if i["startPeriod"] <= elapsed_s]
+        return limits[-1] if limits else math.inf
 
     def get_expiry_ms(self):
         return 1000 * datetime.datetime.fromisoformat(self.find_profile()["validTo"]).timestamp()

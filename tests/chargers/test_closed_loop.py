@@ -52,8 +52,6 @@ class Loop:
 
     def get_default_kw(self, name, time_ms):
         profile = self.plants[name].default
-        if time_ms < profile.suspension_end_ms:
-            return 0.0
         is_lowered = time_ms < profile.temporary_expiry_ms
         return profile.temporary_kw if is_lowered else self.depot.chargers[name].fallback_kw
 
@@ -62,15 +60,8 @@ class Loop:
         return limit.power_kw if time_ms < limit.expiry_ms else self.get_default_kw(name, time_ms)
 
     def compute_worst_sum_kw(self):
-        """The agent may stop at this point, and any vehicle may be replaced by one at the default limit."""
-        times_ms = {self.time_ms}
-        for plant in self.plants.values():
-            times_ms |= {plant.limit.expiry_ms, plant.default.suspension_end_ms}
-        return max(
-            sum(max(self.get_limit_kw(name, time_ms), self.get_default_kw(name, time_ms)) for name in NAMES)
-            for time_ms in times_ms
-            if time_ms >= self.time_ms
-        )
+        """The agent may stop at this point, and the profiles then expire."""
+        return max(self.sum_limits_kw(max(i.limit.expiry_ms, self.time_ms)) for i in self.plants.values())
 
     def sum_limits_kw(self, time_ms):
         return sum(self.get_limit_kw(name, time_ms) for name in NAMES)
@@ -114,7 +105,7 @@ class Loop:
                     if apply_profile(name):
                         worst_kw = self.compute_worst_sum_kw()
                         assert self.sum_limits_kw(self.time_ms) <= max(max_kw, old_kw) + 0.01
-                        assert worst_kw <= (max_kw if is_settled else FLEET_KW) + 0.02
+                        assert worst_kw <= (max_kw if is_settled else FLEET_KW) + 0.01
 
     def apply_limit(self, name):
         connector = self.depot.connectors[name]
@@ -127,7 +118,6 @@ class Loop:
         charger, old = self.depot.chargers[name], self.plants[name].default
         profile = charger.default_profile
         profile.temporary_kw, profile.temporary_expiry_ms = charger.temporary_fallback or (0.0, 0)
-        profile.suspension_end_ms = charger.suspension_end_ms
         self.plants[name].default = copy(profile)
         return profile != old
 

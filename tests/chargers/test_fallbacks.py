@@ -15,26 +15,23 @@ EQUAL_SHARES = OCPP.replace("fallback_kw = 10", "")
 
 
 def assert_sum_holds(chargers, clock, max_w):
-    """It must hold whichever vehicles plug in, and also if the agent sends nothing more."""
+    """It must also hold if the agent sends nothing more."""
     for time_ms in range(clock.get_time_ms(), clock.get_time_ms() + 400_000, 1000):
-        assert sum(item.get_highest_limit(time_ms) for item in chargers) <= max_w + 10
+        assert sum(item.compute_limit(time_ms) for item in chargers) <= max_w + 10
 
 
-@pytest.mark.parametrize("override_kw", [None, 70])
-def test_vehicle_that_plugs_in_keeps_the_sum_within_the_fleets_limit(override_kw, tmp_path):
+def test_vacant_charger_keeps_a_fallback_that_needs_no_clock_and_takes_no_room(tmp_path):
     async def check(site, client):
-        a, b = await start_charging(client)
-        if override_kw:
-            send_override(site, client.clock, override_kw, duration_s=3600)
-            await a.wait_for_limit(1000 * override_kw)
-            await wait_until(lambda: a.get_fallback() == b.get_fallback() == 500 * override_kw)
-        assert_sum_holds([a, b], client.clock, 1000 * (override_kw or 120))
-        assert b.get_default_limit(a.get_expiry_ms()) == 500 * (override_kw or 120)
-        await a.stop_transaction()
-        await b.start_transaction()
-        await b.wait_for_limit(1000 * (override_kw or 100))
-        assert_sum_holds([b], client.clock, 1000 * (override_kw or 120))
-        assert a.get_default_limit(client.clock.get_time_ms()) == 0
+        a, b = await client.boot_chargers("a", "b")
+        b.max_period_count = 1
+        await a.start_transaction()
+        await a.wait_for_limit(100_000)
+        for charger in (a, b):
+            profile = charger.find_profile("TxDefaultProfile")
+            assert profile["chargingProfileKind"] == "Relative"
+            assert [item["limit"] for item in profile["chargingSchedule"]["chargingSchedulePeriod"]] == [
+                60_000
+            ]
 
     run_depot(tmp_path, check, ocpp=EQUAL_SHARES)
 
@@ -47,7 +44,7 @@ def test_renewal_that_stops_halfway_keeps_an_override(tmp_path):
         await b.start_transaction("Parked")
         await client.wait_for_acceptance("a", 50_000)
         await client.wait_for_acceptance("b", 0)
-        await wait_until(lambda: a.get_fallback() == b.get_fallback() == 25_000)
+        await wait_until(lambda: all(item.get_limit("TxDefaultProfile") == 25_000 for item in (a, b)))
         profile_count, b.answer = len(b.profiles), None
         client.clock.time_ms += 150_000
         await wait_until(lambda: b.unanswered_ids)
@@ -58,51 +55,31 @@ def test_renewal_that_stops_halfway_keeps_an_override(tmp_path):
     run_depot(tmp_path, check, ocpp="tags.Parked = { energy_kwh = 0, stay_hours = 1 }" + EQUAL_SHARES)
 
 
-def test_plan_and_limits_leave_room_for_a_vacant_charger_that_cannot_suspend_its_fallback(tmp_path):
-    async def check(site, client):
-        a, b = await client.boot_chargers("a", "b")
-        b.max_period_count = 1
-        await a.start_transaction()
-        await wait_until(lambda: any("'a' will lack" in item for item in site.get_status().warnings))
-        await wait_until(lambda: 55_000 <= (a.get_limit() or 0) <= 60_010)
-        assert_sum_holds([a, b], client.clock, 120_000)
-        assert site.get_status().problems == {}
-
-    run_depot(tmp_path, check, ocpp=EQUAL_SHARES)
-
-
-@mark_known_bug("journal/bugs/bug-new-vehicle-exceeds-fleet-limit.md")
-def test_vehicle_that_replaces_another_at_a_one_period_charger_keeps_the_sum(tmp_path):
-    async def check(site, client):
-        a, b = await client.boot_chargers("a", "b")
-        b.max_period_count = 1
-        await b.start_transaction("Slow")
-        await a.start_transaction()
-        await wait_until(lambda: (a.get_limit() or 0) > 90_000)
-        assert_sum_holds([a, b], client.clock, 120_000)
-
-    run_depot(tmp_path, check, ocpp=EQUAL_SHARES)
-
-
-def test_vehicle_of_an_unknown_transaction_gets_its_fallback_again(tmp_path):
-    async def check(site, client):
-        a, b = await start_charging(client)
-        await b.send_status("SuspendedEVSE")
-        await a.wait_for_limit(60_000)
-        client.clock.time_ms += 300_000
-        await wait_until(lambda: b.get_limit("TxDefaultProfile") == 60_000)
-
-    run_depot(tmp_path, check, ocpp=EQUAL_SHARES)
-
-
-@pytest.mark.parametrize("max_stack_level", ["0", "3", "many"])
+@pytest.mark.parametrize(
+    "max_stack_level",
+    [
+        "0",
+        "3",
+        pytest.param("many", marks=mark_known_bug("journal/bugs/bug-first-contact-clears-fallback.md")),
+    ],
+)
 def test_clearing_an_earlier_default_profile_spares_the_fallback(max_stack_level, tmp_path):
     async def check(site, client):
         a = await client.connect_charger("a")
         a.max_stack_level = max_stack_level
         await a.send_boot()
         await wait_until(lambda: a.has_fallback and not a.has_earlier_default)
-        assert a.has_been_unlimited == (max_stack_level == "many")
+        assert not a.has_been_unlimited
+
+    run_depot(tmp_path, check)
+
+
+def test_charger_that_states_no_stack_level_is_cleared_and_gets_its_fallback_again(tmp_path):
+    async def check(site, client):
+        a = await client.connect_charger("a")
+        a.max_stack_level = "many"
+        await a.send_boot()
+        await wait_until(lambda: a.has_fallback and not a.has_earlier_default)
 
     run_depot(tmp_path, check)
 
@@ -189,9 +166,8 @@ def test_others_leave_room_for_the_rating_of_a_charger_without_a_fallback(tmp_pa
 def test_others_leave_room_for_the_fallback_that_an_unreachable_charger_has_accepted(tmp_path):
     async def check(site, client):
         a, b = await start_charging(client)
-        b.max_period_count = 3
         send_override(site, client.clock, 40)
-        await wait_until(lambda: b.get_fallback() == 20_000)
+        await wait_until(lambda: b.get_limit("TxDefaultProfile") == 20_000)
         # A link makes one call at a time, so this profile follows the fallback's acceptance.
         await b.start_transaction("Slow")
         await wait_until(b.find_profile)
@@ -207,7 +183,7 @@ def test_others_leave_room_for_the_fallback_that_an_unreachable_charger_has_acce
         controller = site.get_controller()
         assert controller.planner.timelines[0].project_model(controller.interval + 1).device.max_kw == 60
         send_override(site, client.clock, 30, duration_s=1200)
-        await wait_until(lambda: a.get_fallback() == 10_000)
+        await wait_until(lambda: a.get_limit("TxDefaultProfile") == 10_000)
         await client.save_sessions()
 
     async def resume(site, client):

@@ -46,9 +46,9 @@ def test_override_limits_a_slow_vehicle_and_the_fallbacks(tmp_path):
         send_override(site, client.clock, 30)
         await a.wait_for_limit(30_000)
         send_override(site, client.clock, 12)
-        await wait_until(lambda: a.get_fallback() == b.get_fallback() == 6000)
-        end_ms = client.clock.get_time_ms() + 600_000
-        assert [a.get_default_limit(end_ms + offset_ms) for offset_ms in (-1, 0)] == [6000, 10_000]
+        await wait_until(lambda: a.get_limit("TxDefaultProfile") == b.get_limit("TxDefaultProfile") == 6000)
+        _, later = b.find_profile("TxDefaultProfile")["chargingSchedule"]["chargingSchedulePeriod"]
+        assert later == {"startPeriod": 900, "limit": 10_000}
 
     run_depot(tmp_path, check)
 
@@ -207,12 +207,10 @@ def test_limit_above_its_fallback_is_renewed_after_those_below_theirs(tmp_path):
         await wait_until(lambda: b.unanswered_ids)
         await asyncio.sleep(0.3)
         assert a.get_expiry_ms() == expiry_ms
-        b.answer = "Accepted"
         await b.socket.send_json([3, b.unanswered_ids[0], {"status": "Accepted"}])
         await wait_until(lambda: a.get_expiry_ms() > expiry_ms)
 
-    ocpp = "tags.Parked = { energy_kwh = 0, stay_hours = 1 }" + OCPP.replace("fallback_kw = 10", "")
-    run_depot(tmp_path, check, ocpp=ocpp)
+    run_depot(tmp_path, check, ocpp="tags.Parked = { energy_kwh = 0, stay_hours = 1 }" + OCPP)
 
 
 def test_charger_with_only_the_rsa_cipher_suites_connects(tmp_path):

@@ -186,61 +186,32 @@ def test_batch_that_overruns_gets_no_new_run_unless_it_has_stopped(minutes, has_
     assert site.list_set_points()[0] == 50 * has_stopped
 
 
-@pytest.mark.parametrize(
-    ("is_restarted", "gap_minutes", "power_kw", "delivered_kwh"),
-    [
-        (True, 85, 0, 25 / 6 + 100 / 60),
-        (False, 85, None, 25 / 6 + 100 / 60),
-        (True, 31, 20, 25 / 6 + 100 / 60 + 10),
-        (True, 85, 100, 100),
-        (True, 25 * 60 + 1, 0, 0),
-    ],
-)
-def test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later(
-    is_restarted, gap_minutes, power_kw, delivered_kwh
-):
+@mark_known_bug("journal/bugs/bug-downtime-breaks-runs.md")
+def test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later():
     site = start_site(spec.ShiftableLoad("electricity", 100, 100, datetime.time(0), datetime.time(6)))
     site.adopt_plan(site.bid(EARLY_RUN_PRICES))
-    site.wait(15)  # Local control has spread the energy over the window's 6 hours.
     write_set_point(site)
-    (site.restart if is_restarted else site.wait)(gap_minutes)
-    poll_power(site, power_kw)
-    assert site.controller.project_present_state(0, site.time_ms) == pytest.approx(delivered_kwh, abs=0.01)
-    site.adopt_plan(site.bid(EARLY_RUN_PRICES))
-    rest_kwh = site.list_set_points()[0] * (1 - site.time_ms % INTERVAL_MS / INTERVAL_MS) / 4
-    assert rest_kwh + sum(site.list_set_points()[1:18]) / 4 == pytest.approx(100 - delivered_kwh, abs=0.1)
-
-
-@pytest.mark.parametrize(("down_minutes", "expected_kwh"), [(0.5, 100 / 60), (40, 200 / 60)])
-def test_controlled_store_charges_only_until_its_revert_timeout(down_minutes, expected_kwh):
-    site = start_site(replace(BATTERY, initial_kwh=0, efficiency=1.0))
-    site.adopt_plan(site.bid(create_step(create_steps((-1, 8))), is_correction=True))
-    site.controller.record_write("0", 200, site.time_ms, 60_000)
-    data = msgspec.json.encode(site.controller.update_record())
-    site.time_ms += round(down_minutes * 60_000)
-    site.start_controller(msgspec.json.decode(data, type=SiteRecord))
+    site.restart(down_minutes=85)
     poll_power(site, 0)
-    assert site.controller.record.needs_solve == (down_minutes > 1)
-    assert site.controller.project_present_state(0, site.time_ms) == pytest.approx(expected_kwh, abs=0.01)
+    site.adopt_plan(site.bid(EARLY_RUN_PRICES))
+    assert sum(site.list_set_points()[:18]) / 4 == pytest.approx(100, abs=1)
 
 
-@pytest.mark.parametrize("power_kw", [0, 300])
-def test_controlled_zone_follows_its_polled_power_within_its_band_after_a_downtime(power_kw):
+def test_zone_whose_thermostat_is_off_at_the_first_poll_is_not_assumed_to_have_left_its_band():
     site = start_site(replace(FREEZER, capacitance_kwh_per_k=200), step=HIGH_PRICE)
     write_set_point(site)
     site.restart(down_minutes=600)
-    poll_power(site, power_kw)
-    temperature_c = site.controller.project_present_state(0, site.time_ms)
-    assert temperature_c == pytest.approx(FREEZER.min_c) if power_kw else temperature_c > FREEZER.max_c + 1
-
-
-def test_report_during_a_lost_link_outranks_the_latest_write():
-    site = start_site(FREEZER, step=HIGH_PRICE)
-    write_set_point(site)
-    site.wait(600)
-    site.report(temperature_c=FREEZER.max_c)
     poll_power(site, 0)
-    assert site.controller.project_present_state(0, site.time_ms) == pytest.approx(FREEZER.max_c)
+    assert site.controller.project_present_state(0, site.time_ms) <= FREEZER.max_c + 0.1
+
+
+def test_polled_power_that_the_plan_explains_does_not_finish_a_load():
+    site = start_site(spec.ShiftableLoad("electricity", 100, 100, datetime.time(0), datetime.time(6)))
+    site.adopt_plan(site.bid(create_step(-np.arange(HORIZON) / 100), is_correction=True))
+    write_set_point(site)
+    site.restart(down_minutes=301)
+    poll_power(site, 100)
+    assert site.list_set_points()[0] == pytest.approx(100)
 
 
 @pytest.mark.parametrize("is_older_copy", [False, True])

@@ -12,7 +12,6 @@ TEST_LIMIT_PER_POWER: Final = 1.25
 # The vehicles take turns at unused power. In each cycle's last turn, one is tested even without any.
 TEST_TURN_MS: Final = 180_000
 TURNS_PER_CYCLE: Final = 5
-_TRANSACTION_STATUSES: Final = ("Charging", "SuspendedEV", "SuspendedEVSE")
 
 
 def grant_limits(
@@ -23,10 +22,9 @@ def grant_limits(
     time_ms: int,
     expiry_ms: int,
 ) -> None:
-    """Set each connected session's `granted`, and suspend the fallbacks whose power those limits need.
+    """Set each connected session's `granted`. The targets are in order of priority.
 
-    The targets are in order of priority. A limit rises only once the charger that yields the power has
-    accepted its lower limit, or its suspension.
+    A limit rises only once the charger that yields the power has accepted its lower one.
     """
     sessions = {
         connector: session
@@ -34,64 +32,35 @@ def grant_limits(
         if (session := (connector := connectors[name]).session) and connector.charger.is_connected
     }
     possible_kw = {item: item.compute_possible_kw(time_ms) for item in connectors.values()}
-    suspendable = {item for item in possible_kw if _can_suspend_fallback(item.charger, sessions)}
-    floors_kw = {
-        item: 0.0 if item in suspendable else _compute_floor_kw(item, item in sessions, time_ms)
-        for item in possible_kw
-    }
     max_kw += ROUNDING_KW * len(sessions)
-    available_kw, powers_kw = max_kw - sum(floors_kw.values()), dict.fromkeys(possible_kw, 0.0)
+    free_kw = max_kw - sum(possible_kw.values())
+    # A charger that does not obey needs its room whatever its limit.
+    floors_kw = {item: possible_kw[item] * item.is_disobedient for item in sessions}
+    available_kw = free_kw + sum(possible_kw[item] - floors_kw[item] for item in sessions)
+    powers_kw = dict.fromkeys(sessions, 0.0)
     for connector, requested_kw in _list_requests(sessions, targets_kw, minimum_kw, time_ms):
         held_kw = max(powers_kw[connector], floors_kw[connector])
         power_kw = min(requested_kw, held_kw + max(available_kw, 0.0), max_kw)
         if power_kw > powers_kw[connector] and power_kw >= min(minimum_kw, connector.max_kw):
             powers_kw[connector] = power_kw
             available_kw -= max(power_kw - held_kw, 0.0)
-    unused_kw = {item: max(item.get_fallback_kw(time_ms) - powers_kw[item], 0.0) for item in suspendable}
-    if sum(unused_kw.values()) > available_kw + ROUNDING_KW:
-        for charger in (item.charger for item in suspendable if unused_kw[item]):
-            charger.suspension_end_ms = expiry_ms
-    free_kw = max_kw - sum(possible_kw.values())
-    for connector in sessions:
-        increase_kw = max(powers_kw[connector] - possible_kw[connector], 0.0)
-        if increase_kw <= free_kw + ROUNDING_KW or (connector.is_disobedient and not increase_kw):
-            free_kw -= increase_kw
-            possible_kw[connector] += increase_kw
-        else:
-            powers_kw[connector] = min(powers_kw[connector], _get_held_kw(connector, time_ms))
-    early_expiry_ms = _find_first_excess_ms(possible_kw, max_kw, time_ms, expiry_ms)
+    # The sum of the permanent fallbacks keeps the fleet's limit, and that of the present ones an override.
+    permanent_kw = {item: item.charger.fallback_kw for item in sessions}
+    present_kw = {item: min(item.get_fallback_kw(time_ms), permanent_kw[item]) for item in sessions}
+    rises = [(kw, _find_earliest_rise_ms(kw, time_ms, expiry_ms)) for kw in (permanent_kw, present_kw)]
     for connector, session in sessions.items():
-        is_above_default = powers_kw[connector] > connector.get_default_kw(time_ms)
-        session.granted = Limit(powers_kw[connector], early_expiry_ms if is_above_default else expiry_ms)
-
-
-def _get_held_kw(connector: Connector, time_ms: int) -> float:
-    """Return the limit that raises nothing, also if a lower default profile arrives before it."""
-    charger, session, limit_kw = connector.charger, connector.session, connector.get_limit_kw(time_ms)
-    if session is None or session.accepted or session.unconfirmed:
-        return limit_kw
-    if time_ms < charger.suspension_end_ms:
-        return 0.0
-    return min(limit_kw, charger.temporary_fallback.power_kw) if charger.temporary_fallback else limit_kw
-
-
-def _can_suspend_fallback(charger: Charger, sessions: Mapping[Connector, Session]) -> bool:
-    """A vehicle that no TxProfile controls needs the fallback. `sessions` are those that get one."""
-    is_ready = charger.is_connected and charger.accepts_suspension and not charger.default_profile.is_missing
-    return is_ready and all(
-        not item.is_disobedient
-        if item in sessions
-        else item.session is None and item.status not in _TRANSACTION_STATUSES
-        for item in charger.connectors
-    )
-
-
-def _compute_floor_kw(connector: Connector, has_target: bool, time_ms: int) -> float:
-    """Return the room that it needs whatever its limit, once any suspension of its fallback has ended."""
-    fallback_kw = connector.get_fallback_kw(time_ms) * connector.needs_room_for_arrival
-    if has_target and not connector.is_disobedient:
-        return fallback_kw
-    return max(connector.compute_possible_kw(time_ms), fallback_kw * (not has_target))
+        power_kw = powers_kw[connector]
+        if (increase_kw := max(power_kw - possible_kw[connector], 0.0)) <= max(free_kw, 0.0):
+            free_kw -= increase_kw
+        else:
+            power_kw = min(connector.get_limit_kw(time_ms), possible_kw[connector])
+        # While the sum may exceed `max_kw`, renewing a limit that is not in force would be a rise.
+        if free_kw < -ROUNDING_KW and not connector.is_disobedient:
+            room_kw = possible_kw[connector] + free_kw
+            room_kw *= room_kw >= min(minimum_kw, connector.max_kw)
+            power_kw = min(power_kw, max(connector.get_lowest_limit_kw(time_ms), room_kw))
+        rises_ms = (rise_ms for fallbacks_kw, rise_ms in rises if power_kw > fallbacks_kw[connector])
+        session.granted = Limit(power_kw, min(rises_ms, default=expiry_ms))
 
 
 def fit_fallbacks(chargers: Iterable[Charger], max_kw: float, minimum_kw: float) -> dict[str, float]:
@@ -144,16 +113,15 @@ def _rotate_requests(
     return [*requests[first_index:], *requests[:first_index]]
 
 
-def _find_first_excess_ms(
-    possible_kw: Mapping[Connector, float], max_kw: float, time_ms: int, expiry_ms: int
-) -> int:
-    """Return when fallbacks would first raise the sum of `possible_kw` above `max_kw`, or else `expiry_ms`.
+def _find_earliest_rise_ms(fallbacks_kw: Mapping[Connector, float], time_ms: int, expiry_ms: int) -> int:
+    """Return when the first limit below its entry in `fallbacks_kw` expires, and at most `expiry_ms`.
 
-    No limit above its default outlives that, so the sum also holds if the agent stops during a renewal.
+    No limit above its fallback outlives that, so the sum also holds if the agent stops during a renewal.
     """
-    max_kw = max(max_kw, sum(possible_kw.values())) + ROUNDING_KW
-    times_ms = {ms for item in possible_kw for ms in item.list_expiries_ms() if time_ms < ms < expiry_ms}
-    for rise_ms in sorted(times_ms):
-        if sum(max(kw, item.compute_possible_kw(rise_ms)) for item, kw in possible_kw.items()) > max_kw:
-            return rise_ms
-    return expiry_ms
+    expiries_ms = (
+        limit.expiry_ms
+        for connector, fallback_kw in fallbacks_kw.items()
+        if connector.session and (limit := connector.session.accepted) and not connector.is_disobedient
+        if limit.power_kw < fallback_kw and limit.expiry_ms > time_ms
+    )
+    return min(expiry_ms, min(expiries_ms, default=expiry_ms))

@@ -38,6 +38,8 @@ class Session:
     # The latest that the charger has accepted, and one to which it has not answered.
     accepted: Limit | None = None
     unconfirmed: Limit | None = None
+    # From a restart or a lost link until the next acceptance, any lower limit may be in force instead.
+    is_limit_uncertain: bool = False
     # The time at which each earlier limit was replaced, and its power.
     past_limits: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=MAX_PAST_LIMIT_COUNT))
     meter: PowerMeter = field(default_factory=PowerMeter)
@@ -74,39 +76,34 @@ class Connector:
         return self.session is not None and (self.session.is_above_limit or self.charger.refusal is not None)
 
     def get_fallback_kw(self, time_ms: int) -> float:
-        """Return the highest limit that may be in force without a TxProfile or a suspension."""
+        """Return the highest limit that may be in force without a TxProfile."""
         if (profile := self.charger.default_profile).is_missing:
             return self.max_kw
         return profile.temporary_kw if time_ms < profile.temporary_expiry_ms else self.charger.fallback_kw
 
-    def get_default_kw(self, time_ms: int) -> float:
-        """Return the highest limit that may be in force without a TxProfile."""
-        profile = self.charger.default_profile
-        is_suspended = time_ms < profile.suspension_end_ms and not profile.is_missing
-        return 0.0 if is_suspended else self.get_fallback_kw(time_ms)
-
     def get_limit_kw(self, time_ms: int) -> float:
         """Return the highest limit that may be in force."""
         if (session := self.session) is None:
-            return self.get_default_kw(time_ms)
+            return self.get_fallback_kw(time_ms)
         accepted, unconfirmed = (
             item if item is not None and time_ms < item.expiry_ms else None
             for item in (session.accepted, session.unconfirmed)
         )
         return max(
-            self.get_default_kw(time_ms) if accepted is None else accepted.power_kw,
+            self.get_fallback_kw(time_ms) if accepted is None else accepted.power_kw,
             0.0 if unconfirmed is None else unconfirmed.power_kw,
         )
 
-    @property
-    def needs_room_for_arrival(self) -> bool:
-        """Whether the others leave room for a vehicle that starts here at the default limit.
-
-        Without a default profile that would be its rating, and such chargers could stop the whole fleet.
-        """
-        if self.charger.default_profile.is_missing:
-            return False
-        return self.session is None or self.charger.accepts_suspension
+    def get_lowest_limit_kw(self, time_ms: int) -> float:
+        """Return the limit that is certain to raise nothing, also if a lower fallback arrives before it."""
+        session, temporary = self.session, self.charger.temporary_fallback
+        if session is None or session.is_limit_uncertain:
+            return 0.0
+        if session.accepted is not None and time_ms < session.accepted.expiry_ms:
+            limit_kw = session.accepted.power_kw
+        else:
+            limit_kw = min(self.get_fallback_kw(time_ms), temporary.power_kw if temporary else self.max_kw)
+        return min(limit_kw, session.unconfirmed.power_kw) if session.unconfirmed else limit_kw
 
     def compute_possible_kw(self, time_ms: int) -> float:
         """Return the power for which the other connectors must leave room."""
@@ -117,18 +114,12 @@ class Connector:
         if not charger.is_connected:
             # Its profile will expire, and a vehicle may start there unseen.
             return max(self.get_limit_kw(time_ms), self.get_fallback_kw(time_ms))
-        limit_kw = self.get_limit_kw(time_ms) if session is not None or self.status == "Charging" else 0.0
-        return max(limit_kw, self.get_default_kw(time_ms) * self.needs_room_for_arrival)
-
-    def list_expiries_ms(self) -> list[int]:
-        """Return the times at which `compute_possible_kw` can rise without a message."""
-        profile, accepted = self.charger.default_profile, self.session.accepted if self.session else None
-        return [profile.suspension_end_ms, profile.temporary_expiry_ms, accepted.expiry_ms if accepted else 0]
+        return self.get_limit_kw(time_ms) if session is not None or self.status == "Charging" else 0.0
 
     def record_acceptance(self, session: Session, limit: Limit, time_ms: int) -> None:
         old_kw = self.max_kw if session.accepted is None else self.get_limit_kw(time_ms)
         session.past_limits.append((time_ms, old_kw))
-        session.accepted, session.unconfirmed = limit, None
+        session.accepted, session.unconfirmed, session.is_limit_uncertain = limit, None, False
 
     def record_sample(self, sample: Sample, time_ms: int, settling_ms: int) -> None:
         """A vehicle has `settling_ms` to follow a lower limit."""
@@ -216,10 +207,6 @@ class Charger:
     fallback_refusal: str | None = None
     # A lower fallback, while an override or an outage of the fleet lasts.
     temporary_fallback: Limit | None = None
-    # Until this time it is asked to suspend its fallback, since other chargers use that power.
-    suspension_end_ms: int = 0
-    # Whether it has accepted its fallback only without a suspension, since its latest boot or connection.
-    has_refused_suspension: bool = False
     default_profile: DefaultProfile = field(default_factory=DefaultProfile)
     # Whether it has sent a meter value of its outlet, so that those of its inlet are not the vehicle's.
     has_outlet_values: bool = False
@@ -230,10 +217,6 @@ class Charger:
     @property
     def is_connected(self) -> bool:
         return self.disconnected_ms is None
-
-    @property
-    def accepts_suspension(self) -> bool:
-        return not self.has_refused_suspension and self.fallback_refusal is None
 
     def find_connector(self, number: int) -> Connector | None:
         return self.connectors[number - 1] if 1 <= number <= len(self.connectors) else None

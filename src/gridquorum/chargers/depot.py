@@ -48,13 +48,12 @@ class Depot:
                 charger.id, DefaultProfile()
             )
             profile.is_cleared = profile.is_cleared or None  # A failed request is repeated in each run.
-            charger.suspension_end_ms = profile.suspension_end_ms
         for name, transaction in store.transactions.items():
             if name in self.connectors:
                 connector, limit_kw = self.connectors[name], transaction.limit_kw
                 expiry_ms = get_time_ms() + 1000 * config.profile_lifetime_s
                 limit = Limit(connector.max_kw if limit_kw is None else limit_kw, expiry_ms)
-                connector.session = Session(transaction, unconfirmed=limit)
+                connector.session = Session(transaction, unconfirmed=limit, is_limit_uncertain=True)
 
     def find_tag(self, id_tag: str) -> TagConfig | None:
         return self._tags.get(id_tag.upper(), self.config.default_tag)
@@ -154,25 +153,21 @@ class Depot:
                 charger.temporary_fallback = Limit(power_kw, limit.expiry_ms)
 
     def compute_reserved_kw(self) -> float:
-        """Return the room that is kept for the fallbacks of vacant connectors that cannot suspend them."""
+        """Return the room that is kept for unreachable chargers at which no vehicle is known."""
         return sum(
             item.get_fallback_kw(self.get_time_ms())
             for item in self.connectors.values()
-            if item.session is None and self._is_reserved(item)
+            if item.session is None and self.is_unreachable(item.charger)
         )
 
     def compute_later_reserved_kw(self) -> float:
-        """Return by how much the room for such connectors, vacant or not, grows when an override ends."""
-        time_ms, total_kw = self.get_time_ms(), 0.0
-        for connector in filter(self._is_reserved, self.connectors.values()):
-            present_kw = max(connector.compute_possible_kw(time_ms), connector.get_fallback_kw(time_ms))
-            total_kw += max(connector.charger.fallback_kw - present_kw, 0.0)
-        return total_kw
-
-    def _is_reserved(self, connector: Connector) -> bool:
-        charger = connector.charger
-        is_unsuspendable = connector.needs_room_for_arrival and not charger.accepts_suspension
-        return self.is_unreachable(charger) or is_unsuspendable
+        """Return by how much the room for unreachable chargers, vacant or not, grows after an override."""
+        time_ms = self.get_time_ms()
+        return sum(
+            max(item.charger.fallback_kw - item.compute_possible_kw(time_ms), 0.0)
+            for item in self.connectors.values()
+            if self.is_unreachable(item.charger)
+        )
 
     async def save_sessions(self) -> None:
         """Save the limits, the default profiles and what is known of the vehicles, for the next run."""

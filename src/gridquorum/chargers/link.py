@@ -2,10 +2,8 @@
 
 import asyncio
 import functools
-import itertools
 import logging
 import math
-import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -24,7 +22,6 @@ from gridquorum.chargers.samples import ALL_LOCATIONS, OUTLET_LOCATIONS, Sample,
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.config.text_files import quote_cell
 from gridquorum.config.times import format_time
-from gridquorum.protocol.units import DAY_MS
 
 # Above this rate a charger's messages wait. Each started block of `BYTES_PER_MESSAGE` counts as one.
 MAX_MESSAGES_PER_S: Final = 20
@@ -34,7 +31,7 @@ HEARTBEAT_INTERVAL_S: Final = 60
 # A charger that has just booted accepts no call before the answer to its BootNotification.
 FIRST_MESSAGE_TIMEOUT_S: Final = 2.0
 # A profile begins this much earlier, so that it applies at once on a charger whose clock is behind.
-CLOCK_MARGIN_MS: Final = DAY_MS
+CLOCK_MARGIN_MS: Final = 300_000
 # A smaller rise is not worth a message.
 MIN_INCREASE_KW: Final = 0.02
 FALLBACK_PROFILE_ID: Final = 1
@@ -83,8 +80,7 @@ class ChargerLink(ChargePoint):
         self._call_count, self._boot_count, self._awaited_id = 0, 0, ""
         # The monotonic time from which the fallback is sent although it is unchanged.
         self._fallback_due_s = -math.inf
-        # The temporary fallback and the end of the suspension that were last sent.
-        self._sent_fallback: tuple[Limit | None, int] = None, 0
+        self._temporary_fallback: Limit | None = None
         self._invalidate_profiles()
 
     async def run(self) -> None:
@@ -178,12 +174,13 @@ class ChargerLink(ChargePoint):
 
     def _invalidate_profiles(self) -> None:
         """After a restart or a lost link, the charger may or may not have its profiles."""
-        self._fallback_due_s, self._charger.has_refused_suspension = -math.inf, False
+        self._fallback_due_s = -math.inf
         for connector in self._charger.connectors:
             if (session := connector.session) and session.accepted:
                 power_kw = connector.get_limit_kw(self._depot.get_time_ms())
                 expiry_ms = (session.unconfirmed or session.accepted).expiry_ms
                 session.accepted, session.unconfirmed = None, Limit(power_kw, expiry_ms)
+                session.is_limit_uncertain = True
 
     async def _receive_messages(self) -> None:
         bucket, loop = TokenBucket(MAX_MESSAGES_PER_S, MAX_MESSAGE_BURST), asyncio.get_running_loop()
@@ -224,15 +221,9 @@ class ChargerLink(ChargePoint):
                 await self._clear_default_profiles()
                 self._depot.on_change()
 
-    def _get_due_fallback(self) -> tuple[Limit | None, int]:
-        """Return the temporary fallback, and the end of the suspension or 0."""
-        charger = self._charger
-        is_suspended = self._depot.get_time_ms() < charger.suspension_end_ms
-        return charger.temporary_fallback, charger.suspension_end_ms * is_suspended
-
     def _is_fallback_due(self) -> bool:
         is_due = time.monotonic() >= self._fallback_due_s or self._charger.default_profile.is_cleared is None
-        return is_due or self._sent_fallback != self._get_due_fallback()
+        return is_due or self._temporary_fallback != self._charger.temporary_fallback
 
     async def _clear_default_profiles(self) -> None:
         """One at a higher stack level, or for a single connector, would outrank the fallback.
@@ -271,24 +262,30 @@ class ChargerLink(ChargePoint):
         return None
 
     async def _send_fallback(self) -> None:
-        """A charger that accepts too few periods keeps the lower power until the agent replaces it."""
         charger, self._fallback_due_s = self._charger, math.inf
-        self._sent_fallback = limit, suspension_end_ms = self._get_due_fallback()
-        lasting = [*filter(None, [limit]), Limit(charger.fallback_kw, sys.maxsize)]
-        suspended = [Limit(0.0, suspension_end_ms), *(i for i in lasting if i.expiry_ms > suspension_end_ms)]
-        # A suspension is never the last period, since it must end without the agent.
-        forms = [suspended[:count] for count in range(len(suspended), 1, -1)]
-        forms *= bool(suspension_end_ms) and not charger.has_refused_suspension
-        suspended_count = len(forms)
-        forms += [lasting[:count] for count in range(len(lasting), 0, -1)]
+        self._temporary_fallback = limit = charger.temporary_fallback
+        schedule = self._create_schedule(limit.power_kw if limit else charger.fallback_kw)
+        forms = [("Relative", schedule)]
+        if limit is not None:
+            start_ms = self._get_profile_start_ms()
+            (later,) = self._create_schedule(charger.fallback_kw)["charging_schedule_period"]
+            later["start_period"] = math.ceil((limit.expiry_ms - start_ms) / 1000)
+            periods = [*schedule["charging_schedule_period"], later]
+            fields = {"start_schedule": format_time(start_ms), "charging_schedule_period": periods}
+            # A charger that accepts only one period keeps the lower power until the agent replaces it.
+            forms.insert(0, ("Absolute", schedule | fields))
         # Without an answer it may have either fallback.
         state, (power_kw, expiry_ms) = charger.default_profile, limit or (0.0, 0)
         state.temporary_kw = max(state.temporary_kw, power_kw)
         state.temporary_expiry_ms = min(state.temporary_expiry_ms, expiry_ms)
-        for index, periods in enumerate(forms):
-            suspension_end_ms *= index < suspended_count
-            state.suspension_end_ms = min(state.suspension_end_ms, suspension_end_ms)
-            profile = self._create_default_profile(periods)
+        for kind, schedule in forms:
+            profile = {
+                "charging_profile_id": FALLBACK_PROFILE_ID,
+                "stack_level": 0,
+                "charging_profile_purpose": "TxDefaultProfile",
+                "charging_profile_kind": kind,
+                "charging_schedule": schedule,
+            }
             if (status := await self._call_charger(call.SetChargingProfile(0, profile))) == "Accepted":
                 break
         if self._transport.is_closing():
@@ -296,26 +293,8 @@ class ChargerLink(ChargePoint):
         charger.fallback_refusal = _describe_refusal(profile, status)
         if status == "Accepted":
             state.temporary_kw, state.temporary_expiry_ms, state.is_missing = power_kw, expiry_ms, False
-            state.suspension_end_ms = suspension_end_ms
-            charger.has_refused_suspension |= suspended_count > 0 and not suspension_end_ms
         else:
             self._fallback_due_s = min(self._fallback_due_s, time.monotonic() + self._depot.config.timeout_s)
-
-    def _create_default_profile(self, periods: list[Limit]) -> dict[str, Any]:
-        """The last period lasts beyond its expiry."""
-        schedule, start_ms = self._create_schedule(periods[0].power_kw), self._get_profile_start_ms()
-        for previous, limit in itertools.pairwise(periods):
-            (period,) = self._create_schedule(limit.power_kw)["charging_schedule_period"]
-            period["start_period"] = math.ceil((previous.expiry_ms - start_ms) / 1000)
-            schedule["charging_schedule_period"].append(period)
-            schedule["start_schedule"] = format_time(start_ms)
-        return {
-            "charging_profile_id": FALLBACK_PROFILE_ID,
-            "stack_level": 0,
-            "charging_profile_purpose": "TxDefaultProfile",
-            "charging_profile_kind": "Absolute" if len(periods) > 1 else "Relative",
-            "charging_schedule": schedule,
-        }
 
     async def _send_limit(self, connector: Connector) -> str | None:
         if (session := connector.session) is None or (limit := self._find_due_limit(connector)) is None:

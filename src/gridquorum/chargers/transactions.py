@@ -49,8 +49,6 @@ class DefaultProfile(msgspec.Struct):
     # Until this time, its fallback is at most this power.
     temporary_expiry_ms: int = 0
     temporary_kw: float = 0.0
-    # Until this time, its fallback is suspended, and a connector without a TxProfile has a limit of 0.
-    suspension_end_ms: int = 0
 
 
 class _Content(msgspec.Struct):

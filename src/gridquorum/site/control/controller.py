@@ -329,9 +329,7 @@ class Controller:
         """Corrections offer nothing of these, and leave their set-points as they are."""
         self._exceptions.unresponsive_names = names
 
-    def record_write(
-        self, name: str, power_kw: float, time_ms: int, revert_timeout_ms: int, is_state_polled: bool = False
-    ) -> None:
+    def record_write(self, name: str, power_kw: float, time_ms: int, revert_timeout_ms: int) -> None:
         """Call when the agent itself has written a set-point to the device."""
         index, record = self.find_device("the agent", name)
         if isinstance(self.planner.timelines[index].model, SwitchableModel):
@@ -339,30 +337,17 @@ class Controller:
             record.written = WrittenSetPoint(is_on, time_ms + is_on * revert_timeout_ms)
             if was_on or is_on:
                 self.on_change()
-        elif is_state_polled:
-            record.written_state = None
-        else:
-            previous = record.written_state
-            self._measurements.record_written_state(
-                index, record, power_kw, time_ms, time_ms + revert_timeout_ms
-            )
-            if record.written_state is not None and (previous is None or previous.power_kw or power_kw):
-                self.on_change()
 
     def check_written_run(self, name: str, power_kw: float | None, time_ms: int, max_delay_ms: float) -> bool:
-        """Call between a controlled device's poll and its write. Return whether it has lost a run."""
+        """Call between a controlled device's poll and its write. Return whether its state has changed."""
         index, record = self.find_device("the agent", name)
-        has_lost_run = self._measurements.check_written_run(index, record, power_kw, time_ms, max_delay_ms)
-        if has_lost_run:
-            _logger.warning("%s has not had its planned run, since no set-point has reached it in time", name)
-        elif not self._measurements.check_written_state(
-            index, record, power_kw or 0.0, time_ms, max_delay_ms
-        ):
+        if not self._measurements.check_written_run(index, record, power_kw, time_ms, max_delay_ms):
             return False
+        _logger.warning("%s has not had its planned run, since no set-point has reached it in time", name)
         if not self.has_schedule:
             self.planner.discard_plan(self.interval + 1)
         self.on_change()
-        return has_lost_run
+        return True
 
     def get_adjustment(self, name: str, time_ms: int) -> TimedControls | None:
         adjustment = self.record.devices[name].adjustment
@@ -537,8 +522,6 @@ class Controller:
         if record.unknown_plant_interval != interval or commitment.binding_interval > interval:
             return
         record.unknown_plant_interval, power_w = None, commitment.compute_power_w(interval)
-        for device in record.devices.values():
-            device.written_state = None
         has_plant = any(isinstance(item.model, SwitchableModel) for item in self.planner.timelines)
         # A site that has never been heard is held at 0, whatever its plant does.
         if has_plant and not is_own_bid and row_length > 0 and power_w.any():

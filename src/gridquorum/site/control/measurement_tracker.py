@@ -16,11 +16,9 @@ from gridquorum.site.control.records import (
     DeviceRecord,
     SiteRecord,
     WrittenSetPoint,
-    WrittenState,
 )
 from gridquorum.site.control.set_points import MATERIAL_CUT_FRACTION
 from gridquorum.site.control.written_runs import find_true_state
-from gridquorum.site.control.written_states import project_written_state
 from gridquorum.site.devices.batch_load import BatchLoadModel
 from gridquorum.site.devices.ev_charger import EvChargerModel, describe_unreachable_session
 from gridquorum.site.devices.model import require_state
@@ -30,8 +28,6 @@ from gridquorum.site.specification import Sessions, ThermalZone
 
 # How long a device may take to start or to stop. It counts from the start of the first whole interval.
 MAX_SWITCH_DELAY_MS: Final = 600_000
-# In kWh or K. A smaller difference from the modelled state is rounding.
-MIN_STATE_ERROR: Final = 0.01
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -143,40 +139,6 @@ class MeasurementTracker:
             return False
         timeline.record_state(self.interval, state, compute_elapsed_fraction(self.interval, time_ms))
         record.written, self.record.needs_solve = WrittenSetPoint(False, time_ms), True
-        return True
-
-    def record_written_state(
-        self, index: int, record: DeviceRecord, power_kw: float, time_ms: int, end_ms: int
-    ) -> None:
-        state = self._exceptions.project_state(index, self.interval, time_ms)
-        if state is not None:
-            record.written_state = WrittenState(require_state(state), time_ms, power_kw, end_ms)
-
-    def check_written_state(
-        self, index: int, record: DeviceRecord, power_kw: float, time_ms: int, max_delay_ms: float
-    ) -> bool:
-        """Return whether the device has left its plan since its revert timeout, and record its true state."""
-        written, model = record.written_state, self.planner.timelines[index].model
-        if written is None or not record.is_in_service or time_ms // INTERVAL_MS != self.interval:
-            return False
-        if time_ms <= written.end_ms + max_delay_ms:
-            return False
-        # While writes keep failing, only the first correction asks for a solve.
-        is_first = written.time_ms < written.end_ms
-        state, measured_ms = record.measured_state or (0.0, 0)
-        if record.sessions_ms > max(written.time_ms, measured_ms):
-            record.written_state = None  # It may be another vehicle's.
-            return False
-        if measured_ms > written.time_ms:
-            written = replace(written, state=state, time_ms=min(measured_ms, time_ms))
-        state = project_written_state(model, self.planner.forecast, written, power_kw, time_ms)
-        record.written_state = WrittenState(state, time_ms, power_kw, time_ms)
-        modelled = self._exceptions.project_state(index, self.interval, time_ms)
-        if modelled is None or abs(state - require_state(modelled)) < MIN_STATE_ERROR:
-            return False
-        self._exceptions.record_issued(index, self.interval, time_ms)
-        self.record_state(index, state, time_ms)
-        self.record.needs_solve |= is_first
         return True
 
     def set_service(

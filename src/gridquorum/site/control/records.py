@@ -91,15 +91,6 @@ class WrittenSetPoint(msgspec.Struct, frozen=True):
     end_ms: int
 
 
-class WrittenState(msgspec.Struct, frozen=True):
-    """The state at `time_ms`, and the set-point that lasts until the revert timeout at `end_ms`."""
-
-    state: float
-    time_ms: int
-    power_kw: float
-    end_ms: int
-
-
 class DeviceRecord(msgspec.Struct):
     type_name: str
     # At the point of the site record's `interval` when `elapsed_fraction` of it had passed.
@@ -139,8 +130,6 @@ class DeviceRecord(msgspec.Struct):
     written: WrittenSetPoint | None = None
     # Of a generator with a ramp, at the start of the last correction.
     ramp_progress: RampProgress | None = None
-    # Of a store, zone or windowed load that the agent itself controls, and whose state it does not poll.
-    written_state: WrittenState | None = None
 
     def sum_issued_kwh(self, start_ms: int) -> float:
         """Return the energy of the first control's set-points since `start_ms`."""

@@ -51,8 +51,6 @@ class _PolledDevice:
     fault_text: str = "its power has not followed its set-points"
     # Whether a poll has changed its run state since its latest write.
     has_lost_run: bool = False
-    # Whether its latest snapshot had a state.
-    has_state: bool = False
 
 
 class EquipmentGateway:
@@ -87,7 +85,7 @@ class EquipmentGateway:
             if record.is_outage_detected and name not in controlled_names:
                 controller.set_detected_outage(name, False, self._clock.get_time_ms())
             if name not in controlled_names:
-                record.written = record.written_state = None
+                record.written = None
         polls: dict[str, DevicePoll | None] = {}
         for table, item in self._devices.items():
             if item.name not in controller.record.devices:
@@ -135,7 +133,6 @@ class EquipmentGateway:
             return
         item.time = datetime.datetime.fromtimestamp(self._clock.get_time_ms() / 1000, datetime.UTC)
         item.values = {key: None if value is None else float(value) for key, value in snapshot.values.items()}
-        item.has_state = any(item.values.get(point) is not None for point in drivers.STATE_POINTS)
         if "power_w" in item.values:
             power_w = item.values["power_w"]
             is_sunspec = isinstance(self._site.setup.config.equipment[item.name], SunSpecEquipmentConfig)
@@ -165,9 +162,7 @@ class EquipmentGateway:
         item, timeout_ms = self._devices[table], round(1000 * (self._drivers[table].revert_timeout_s or 0))
         item.has_lost_run = False
         if (controller := self._find_controller(item)) is not None:
-            controller.record_write(
-                item.name, power_w / 1000, self._clock.get_time_ms(), timeout_ms, item.has_state
-            )
+            controller.record_write(item.name, power_w / 1000, self._clock.get_time_ms(), timeout_ms)
 
     def _find_controller(self, item: _PolledDevice) -> Controller | None:
         """Return None unless the device is planned."""
