@@ -10,4 +10,4 @@
 
 **Test:** `test_unused_baseline_is_not_refunded_at_the_correction_s_price` in `tests/market/test_unplanned_intervals.py`.
 
-**Cost:** Deviations in such an interval pay the adder, also if its correction fails.
+**Cost:** Deviations in such an interval pay the adder, also if its correction fails. If the usual price is below the tariff, the holder bears that difference on the whole baseline, not only on what was drawn: 12.86 in that case, against 3.96 without a correction.

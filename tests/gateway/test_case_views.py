@@ -1,5 +1,7 @@
 """The cases of the API agree with the latest header and the members."""
 
+import shlex
+
 import pytest
 
 from gridquorum.config.genesis_file import GENESIS_FILE_NAME
@@ -11,6 +13,7 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag
 from tests.audit.ledgers import get_ledger
 from tests.gateway.test_history import create_header
+from tests.health.support import parse_command
 
 ROLLBACK = Flag(1, "meter_rollback", case=2)
 
@@ -49,6 +52,8 @@ def test_only_a_live_district_offers_to_read_a_violation_s_entries(is_live):
     timeline.add_header(create_header(2, flags=(Flag(1, "out_of_bounds"),)))
     (case,) = describe_cases(Members(get_ledger().genesis), timeline, None, is_live).cases
     assert ("read_entries" in case.commands) == is_live
+    for command in case.commands.values():
+        parse_command(shlex.split(command))
 
 
 def test_recording_prints_no_read_command_that_needs_its_validators(incident_api):

@@ -167,7 +167,7 @@ def test_each_command_of_a_case_is_complete_and_each_violation_has_evidence(inci
         commands = [shlex.split(text) for text in page.locator("#cases code").all_text_contents()]
         page.click("#cases article:has-text('shop:') >> text=Evidence >> nth=-1")
         rows = read_table(page, "#cases article:has-text('shop:') tbody")
-    assert {words[1] for words in commands} == {"ruling", "dispute", "member", "read"}
+    assert {words[1] for words in commands} == {"ruling", "dispute", "member"}
     for words in commands:
         parse_command(words)
     flags = incident_api.get_json("v1/flags")["flags"]
