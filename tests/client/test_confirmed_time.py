@@ -141,3 +141,18 @@ async def test_time_that_a_minority_has_imposed_on_the_ledger_is_not_confirmed(
     monitor._apply_samples([slow._replace(skew_ms=slow_ms)] * wrong_count + [right] * (wrong_count + 1))
     assert monitor._is_time_confirmed.is_set()
     assert abs(monitor.get_time_ms() - monitor.get_monotonic_ms() - right_ms) < 1000
+
+
+@pytest.mark.parametrize(
+    ("errors_s", "own_error_s"), [((-600, 0, 0, 600), -60), ((-600, 0, 0, 600), 3), ((-600, -600, 0, 0), 3)]
+)
+@run_in_loop
+async def test_four_of_five_validators_confirm_the_right_time(monkeypatch, tmp_path, errors_s, own_error_s):
+    """It is the median whatever the fifth clock says, or the client's own clock has it too."""
+    monitor, offset_ms = create_monitor(monkeypatch, (await start_cluster()).genesis, 5, tmp_path / "clock")
+    right_ms = offset_ms - 1000 * own_error_s
+    monitor._apply_samples(
+        [_Sample(right_ms + 1000 * error_s, 0.0, LedgerStatus(), 1000 * error_s) for error_s in errors_s]
+    )
+    assert monitor._is_time_confirmed.is_set()
+    assert abs(monitor.get_time_ms() - monitor.get_monotonic_ms() - right_ms) < 1000

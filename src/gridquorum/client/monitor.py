@@ -252,7 +252,8 @@ class DistrictMonitor:
         self._district_offset_ms = district_ms if is_local_wrong else None
         current_ms = self.get_time_ms() - self.get_monotonic_ms()
         # Stated skews may come from a tie, which the validators resolve without knowing the right side.
-        if is_local_wrong and 2 * len(_find_agreeing_samples(clocks, current_ms)) < committee.size:
+        is_local_near = abs(self._get_local_offset_ms() - current_ms) <= MAX_CLOCK_SKEW_MS
+        if not (is_local_near or _is_median(clocks, current_ms, committee.size)):
             return
         agreeing_count = len(_find_agreeing_samples(samples, current_ms))
         if agreeing_count > committee.max_faulty or agreeing_count == len(samples) > 0:
@@ -269,6 +270,13 @@ def _is_time_refuted(samples: list[_Sample], offset_ms: float, validator_count: 
     agreeing = _find_agreeing_samples(samples, offset_ms)
     skewed_count = sum(abs(sample.skew_ms) > MAX_CLOCK_SKEW_MS for sample in agreeing)
     return 2 * (len(samples) - len(agreeing)) >= validator_count or 2 * skewed_count > len(samples)
+
+
+def _is_median(samples: list[_Sample], offset_ms: float, validator_count: int) -> bool:
+    """Whether `offset_ms` is the median of all validators' clocks, whatever the missing ones say."""
+    leads_ms = [sample.offset_ms - offset_ms for sample in samples]
+    counts = (sum(sign * lead_ms <= MAX_CLOCK_SKEW_MS for lead_ms in leads_ms) for sign in (-1, 1))
+    return 2 * min(counts) >= validator_count
 
 
 def _correct_samples(samples: list[_Sample], validator_count: int) -> list[_Sample]:
