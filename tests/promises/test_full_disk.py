@@ -41,11 +41,10 @@ def test_validator_stops_when_its_files_cannot_grow(tmp_path):
         assert "cannot write" in last_record["message"]
         assert "File too large" in last_record["message"]
 
-        # A boot starts its segment in the largest spare file. /dev/null accepts writes, and fails fdatasync.
+        # A boot starts its log segment in this file. /dev/null accepts writes, and fails fdatasync.
         spare_path = next(log_path.parent.rglob("manifest")).with_name("spare-0")
         for device, message in (("/dev/full", "the disk is full; free space"), ("/dev/null", "cannot sync")):
-            for path in spare_path.parent.glob("spare-*"):
-                path.unlink()
+            spare_path.unlink(missing_ok=True)
             spare_path.symlink_to(device)
             victim.start()
             assert victim.process.wait(TIMEOUT_S) == 1

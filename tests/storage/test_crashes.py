@@ -209,7 +209,7 @@ def test_crash_while_sealing_an_unfinished_range():
 def test_lost_votes_are_remembered_across_a_crash_during_open(is_wiped):
     initial_disk, store = create_store()
     run_rounds(store, 1)
-    initial_disk.flip_bit(initial_disk.list_files()[0], 300)
+    initial_disk.flip_bit(initial_disk.list_files()[1], 300)
     if is_wiped:
         initial_disk = SimulatedDisk(random.Random(0))
     for disk in crash_at_each_operation(initial_disk, open_store):

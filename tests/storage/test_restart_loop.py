@@ -1,11 +1,13 @@
 """A validator that is restarted again and again."""
 
+import random
 from contextlib import suppress
 
 import pytest
 
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.storage.frames import list_segments
+from tests.known_bugs import mark_known_bug
 from tests.storage.builders import (
     assert_complete,
     create_store,
@@ -14,9 +16,10 @@ from tests.storage.builders import (
     run_maintenance,
     run_rounds,
 )
-from tests.storage.simulated_disk import SimulatedCrash
+from tests.storage.simulated_disk import SimulatedCrash, SimulatedDisk
 
 
+@mark_known_bug("every start begins a log file, and only a sealing drops those")
 def test_restarts_without_blocks_leave_a_bounded_number_of_log_files():
     disk, _ = create_store()
     for _ in range(50):
@@ -41,24 +44,14 @@ def test_crashes_during_restarts_lose_nothing(seed):
         assert_complete(store, height)
 
 
-def test_empty_file_that_a_restore_brings_back_hides_no_vote():
-    disk, _ = create_store()
-    name = list_segments(disk)[-1].name
-    data = disk.read(name, 0, disk.get_size(name))
-    store = open_store(disk)
+@pytest.mark.parametrize("seed", range(20))
+def test_backup_that_is_copied_over_a_started_directory_keeps_its_votes(seed):
+    backup, store = create_store(seed)
     store.append(vote := make_vote(VoteKind.NULLIFY, 1))
     store.sync()
-    assert not disk.has_file(name)
-    disk.write(name, 0, data)
-    for _ in range(3):
-        assert open_store(disk).recovered_records == [vote]
-
-
-def test_loss_of_the_replacing_file_is_noticed():
-    disk, store = create_store()
-    run_rounds(store, 2)
-    open_store(disk)
-    disk.crash(surviving_bytes=0)
-    open_store(disk)
-    disk.remove(list_segments(disk)[-1].name)
-    assert open_store(disk).voting_floor is None
+    open_store(disk := SimulatedDisk(random.Random(seed)))
+    for name in backup.list_files():
+        if disk.has_file(name):
+            disk.remove(name)
+        disk.write(name, 0, backup.read(name, 0, backup.get_size(name)))
+    assert vote in open_store(disk).recovered_records

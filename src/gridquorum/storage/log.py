@@ -57,8 +57,7 @@ class Log:
         self._is_dirty = False
         self._reserved: _ReservedFrame | None = None
         self._reserved_position = 0
-        if not self._try_replacing_empty_segment():
-            self._start_segment(os.urandom(SALT_SIZE))
+        self._start_segment()
 
     def append(self, kind: FrameKind, payload: bytes) -> Location:
         self._prepare_append()
@@ -110,21 +109,18 @@ class Log:
     def drop_segments(self, log_start: int) -> None:
         """The durable manifest must already begin the log at log_start."""
         self.segments[:] = [segment for segment in self.segments if segment.start >= log_start]
-        self._recycle_segments([item for item in list_segments(self._disk) if item.start < log_start])
-
-    def _recycle_segments(self, segments: list[Segment]) -> None:
         names = self._disk.list_files()
         free_names = [name for name in SPARE_NAMES if name not in names]
-        for segment in segments:
-            if free_names:
+        for segment in list_segments(self._disk):
+            if segment.start < log_start and free_names:
                 self._disk.rename(segment.name, free_names.pop())
-            else:
+            elif segment.start < log_start:
                 self._disk.remove(segment.name)
 
     def _prepare_append(self) -> None:
         if self.position - self.segments[-1].start >= self._segment_bytes:
             self._sync_segment(self.segments[-1].name)
-            self._start_segment(os.urandom(SALT_SIZE))
+            self._start_segment()
         self._is_dirty = True
 
     def _sync_segment(self, name: str) -> None:
@@ -145,31 +141,10 @@ class Log:
         self.position += len(frame)
         return location
 
-    def _try_replacing_empty_segment(self) -> bool:
-        """Otherwise a restart loop would add a file for each start.
-
-        The salt increases, so the replay takes the new file if a crash or a restore leaves the old one too.
-        """
-        if not self.segments:
-            return False
-        last = self.segments[-1]
-        salt = int.from_bytes(last.salt) + 1 + int.from_bytes(os.urandom(SALT_SIZE // 2))
-        if self.position != last.start + len(self._encode_start(last)) or salt >> 8 * SALT_SIZE:
-            return False
-        replaced = [segment for segment in self.segments if segment.start == last.start]
-        del self.segments[-len(replaced) :]
-        self.position = self.synced_position = last.start
-        self._start_segment(salt.to_bytes(SALT_SIZE))
-        self._recycle_segments(replaced)
-        return True
-
-    def _encode_start(self, segment: Segment) -> bytes:
-        return encode_frame(segment, FrameKind.START, segment.start, wrap_payload(b"", self._fingerprint))
-
-    def _start_segment(self, salt: bytes) -> None:
-        disk, segment = self._disk, Segment(self.position, salt)
+    def _start_segment(self) -> None:
+        disk, segment = self._disk, Segment(self.position, os.urandom(SALT_SIZE))
         spare_name = max(SPARE_NAMES, key=disk.get_size)
-        frame = self._encode_start(segment)
+        frame = encode_frame(segment, FrameKind.START, segment.start, wrap_payload(b"", self._fingerprint))
         # A segment gets its name only with a durable first frame, so one without that frame is damaged.
         disk.write(spare_name, 0, frame)
         disk.sync(spare_name)
