@@ -17,9 +17,11 @@
 
 After them, seeds 860000:860040 of the first row and 870000:870050 of the third passed.
 
-**Seed 830038 was the checker's error.** Three of four disks were rolled back, and the Byzantine validator supplied the lost blocks. The only certificate that validator 0 saw had the other three signatures, and no greeting showed a vote of its own.
-It could not tell that from a lag, and voted in the next view, which contradicted nothing. The two honest signers noticed their loss, so no quorum could form.
-The [promise](../docs/promises.md) excepts such a rollback, but that campaign's checker did not. It now excuses a vote in the forgotten term, and nothing else, while the validator has seen no lost vote of its own. That applies only beside adversaries, and if a witness's proof lacks its signature.
+**Seed 830038** was first taken for the checker's error. Three of four disks were rolled back, and the Byzantine validator supplied the lost blocks with a certificate that lacked validator 0. That validator voted in the next view, which contradicted nothing. The two honest signers noticed their loss, so no quorum could form.
+The [promise](../docs/promises.md) excepts a rollback that nobody reveals, but that campaign's checker did not. It now excuses a vote in the forgotten term, and nothing else, beside adversaries and if a witness's proof lacks the validator's signature.
+
+The first version of that excuse asked the validator's own tally whether it had seen a lost vote, and so hid [a bug](bugs/bug-proof-at-tip-hides-lost-vote.md): a second proof had shown one, and the validator had ignored it.
+The excuse now ends once a valid proof or an honest greeting has delivered such a vote. That fails the original run again, and seeds 830000:830060 of the later code pass.
 
 ## Scripted tests
 Seeds 1 to 40:

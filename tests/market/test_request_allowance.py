@@ -8,6 +8,7 @@ from gridquorum.market.core.allowance import Allowance
 from gridquorum.protocol.outcome import FailureCause, Trigger
 from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
+from tests.known_bugs import mark_known_bug
 from tests.market.district import ROUND_MS, District
 
 GRID, SITE = 0, 1
@@ -138,7 +139,15 @@ def test_request_outlasts_solves_that_time_out(site):
     assert district.open_solve().trigger == Trigger.ROLL
 
 
-@pytest.mark.parametrize(("attack", "seed"), [("flood", 0), ("silent", 1), ("alternating", 2)])
+@pytest.mark.parametrize(
+    ("attack", "seed"),
+    [
+        ("flood", 0),
+        ("silent", 1),
+        ("alternating", 2),
+        pytest.param("silent", 3, marks=mark_known_bug("journal/bugs/bug-silent-requester-delays-limits.md")),
+    ],
+)
 def test_honest_requests_are_planned_beside_a_hostile_site(attack, seed):
     """The honest senders exceed their allowances. An alternating attacker also spends that for returns."""
     district, generator, attacker = start_district(), np.random.default_rng(seed), 4

@@ -6,7 +6,7 @@ from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.votes import Vote
 from gridquorum.validator.effects import JobKind
-from gridquorum.validator.messages import Greeting, PeerMessage
+from gridquorum.validator.messages import Greeting, PeerMessage, WitnessProof
 from gridquorum.validator.node import Node
 from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.memory import MemoryChecker
@@ -171,6 +171,8 @@ class Host:
     def handle_peer_message(self, peer, message):
         if isinstance(message, Greeting) and self in self.cluster.votes.suspected_hosts:
             self.greetings.append((peer, message))
+        if peer not in self.cluster.byzantine_indexes:
+            self._record_shown_votes(message)
         self._handle_input(self.node.receive_from_peer, peer, message)
 
     def admit_session(self, session):
@@ -192,7 +194,9 @@ class Host:
     def _receive_answer(self, node, session, frame):
         if node is self.node:
             try:
-                self._handle_input(node.receive_from_client, session, decode_union(frame, ClientMessage))
+                answer = decode_union(frame, ClientMessage)
+                self._record_shown_votes(answer)
+                self._handle_input(node.receive_from_client, session, answer)
             except DecodeError as error:
                 if session.remote_key not in self.cluster.dishonest_keys:
                     raise CheckError(f"{self.name} refused an honest witness: {error}") from error
@@ -282,6 +286,14 @@ class Host:
             self.node.clock.restore_skew(self.district_skew_ms)
         for record in store.recovered_records:
             self._check_output(record)
+
+    def _record_shown_votes(self, message):
+        if isinstance(message, Greeting):
+            self.cluster.votes.record_shown_votes(self, message.votes)
+        elif isinstance(message, WitnessAnswer | WitnessProof) and (proof := message.proof):
+            # A hostile witness's forgery has another header.
+            is_valid = proof.header.digest == proof.certificate.statement.block_digest
+            self.cluster.votes.record_shown_votes(self, proof.certificate.get_votes() if is_valid else ())
 
     def _handle_input(self, handler, *arguments):
         self.queue_step()

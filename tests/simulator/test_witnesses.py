@@ -13,8 +13,9 @@ from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate, Statement, VoteKind
 from gridquorum.storage.offload import restore_segments
 from gridquorum.storage.store import StoreLimits
-from gridquorum.validator.messages import SyncResponse
+from gridquorum.validator.messages import BlockProposal, SyncResponse
 from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
+from tests.known_bugs import mark_known_bug
 from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.cluster import Settings, start_cluster
@@ -304,6 +305,29 @@ def test_proof_that_one_validator_gets_stops_all(create_cluster):
         host.node.witnesses.witnessed_height >= answer.proof.header.context.height for host in restored
     )
     assert cluster.ledger.height == height
+
+
+@pytest.mark.parametrize(
+    "has_block",
+    [False, pytest.param(True, marks=mark_known_bug("journal/bugs/bug-proof-at-tip-hides-lost-vote.md"))],
+)
+def test_proof_with_a_lost_vote_counts_whether_or_not_its_block_has_been_fetched(create_cluster, has_block):
+    """No peer shows that vote, and the block comes with the other three signatures."""
+    cluster = create_cluster()
+    run_to_height(cluster, 3)
+    host, signer = cluster.hosts[3], cluster.hosts[0]
+    host.crash(restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, 8)
+    proof = signer.node.store.read_proof(height := signer.node.store.height)
+    statement, signatures = proof.certificate.statement, proof.certificate.signatures
+    lost_vote = cluster.committee.sign_vote(statement, host.index, host.key)
+    certificate = Certificate(statement, (0, 1, host.index), (*signatures[:2], lost_vote.signature))
+    drop_messages(cluster, lambda _, receiver, item: receiver is host and isinstance(item, BlockProposal))
+    host.boot()
+    if has_block:
+        wait_until(cluster, "the block", 10_000, lambda: host.node.chain.height >= height)
+    host.node.witnesses.receive_proof(replace(proof, certificate=certificate))
+    assert host.node.recovery.has_lost_votes
 
 
 def test_rollback_across_a_handover_is_shown_by_the_handover(create_cluster):

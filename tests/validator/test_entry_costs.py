@@ -36,7 +36,7 @@ def test_windows_bound_tariffs_and_service_records_at_every_size(district, site_
     tariffs = [district.sign(Tariff(0, sequence, 0, bytes(768), bytes(768)), 0) for sequence in range(10)]
     assert 0 < count_window_entries(district, tariffs, site_count) * VALIDATOR_COUNT < 200
     service = MeterService(1, 1, 0, create_meter_card("new"), 0)
-    services = [sign_entry(service, SigningKey.generate(), district.genesis.fingerprint) for _ in range(10)]
+    services = [sign_entry(service, SigningKey.generate(), district.genesis.fingerprint) for _ in range(100)]
     assert (
         0 < count_window_entries(district, services, site_count) * VALIDATOR_COUNT * site_count < 10_000_000
     )

@@ -80,6 +80,12 @@ class VoteChecker:
         statements = self.statements[host.index].values()
         self._hidden_statements[host] = {item for item in statements if item.view > backup_view}
 
+    def record_shown_votes(self, host, votes):
+        """`votes` are from an honest peer or a valid proof. Whether `host` keeps them is under test."""
+        lost_statements = self._hidden_statements.get(host, ())
+        if any(vote.signer == host.index and vote.statement in lost_statements for vote in votes):
+            del self._hidden_statements[host]
+
     def judge_rollback(self, host):
         """A validator that may vote where it has forgotten a vote counts as Byzantine from now on.
 
