@@ -197,6 +197,14 @@ def test_controlled_load_that_a_downtime_has_stopped_gets_its_energy_later():
     assert sum(site.list_set_points()[:18]) / 4 == pytest.approx(100, abs=1)
 
 
+@mark_known_bug("journal/bugs/bug-local-plan-lags-override.md")
+def test_local_set_points_after_an_override_make_up_for_it_at_once():
+    site = start_site(spec.ShiftableLoad("electricity", 50, 360, datetime.time(0), datetime.time(0, 30)))
+    assert site.list_set_points()[:2] == pytest.approx([100, 100], abs=1)
+    set_override(site, "0", {"power_kw": 0}, minutes=15)
+    assert site.list_set_points()[:2] == pytest.approx([0, 200], abs=1)
+
+
 def test_zone_whose_thermostat_is_off_at_the_first_poll_is_not_assumed_to_have_left_its_band():
     site = start_site(replace(FREEZER, capacitance_kwh_per_k=200), step=HIGH_PRICE)
     write_set_point(site)
