@@ -15,7 +15,7 @@ from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_METER_AND_MARKET
 from gridquorum.market.metering.installations import NO_INDEX
-from gridquorum.market.metering.network import MeterNetwork, add_by_node
+from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
 from gridquorum.market.metering.validation import MAX_GLITCH_INTERVAL_COUNT
 from gridquorum.market.reconciliation import gaps, suspects
@@ -26,7 +26,6 @@ from gridquorum.market.reconciliation.findings import (
     Finding,
 )
 from gridquorum.market.reconciliation.gaps import SIGNS, Balances, Monitor, Result, Sample
-from gridquorum.market.reconciliation.residuals import get_band_ppm
 from gridquorum.market.reconciliation.suspects import Evidence
 from gridquorum.market.topology.feeder_tree import ROOT, get_feeder
 from gridquorum.protocol.encoding import Record
@@ -159,23 +158,6 @@ def estimate_meter_errors(levels: list[Level], monitors: GapMonitors, gross_wh: 
         scale *= monitor.baseline_counts > 0
         errors_wh.append(monitor.baseline_residual_wh * scale >> gaps.SCALE_BITS)
     return np.asarray(np.sum(errors_wh, 0))
-
-
-def deduct_joiners(network: MeterNetwork, monitors: GapMonitors, learned_wh: Int64Array) -> GapMonitors:
-    """Remove from the baselines the `learned_wh`, by site and market, of the sites that have no term yet."""
-    identities = [level.keys >> _NODE_BITS for level in monitors.levels]
-    is_new = ~np.any([np.isin(2 * np.arange(network.site_count), item) for item in identities], 0)
-    sums_wh, levels = np.zeros((network.node_count, MARKET_COUNT), np.int64), []
-    add_by_node(sums_wh, network.site_nodes, learned_wh * is_new.reshape(-1, 1))
-    for level in monitors.levels:
-        monitor = level.monitor
-        throughput_wh = np.zeros_like(monitor.baseline_residual_wh)
-        np.add.at(throughput_wh, level.keys & (1 << _NODE_BITS) - 1, monitor.baseline_wh[gaps.GROSS])
-        own_wh = sums_wh[: len(throughput_wh)] * (monitor.baseline_counts > 0)
-        # Energy beyond the meters' errors was an excess, which no baseline has learned.
-        own_wh *= np.abs(own_wh) <= throughput_wh * get_band_ppm(network.parameters) // PPM
-        levels.append(replace(level, monitor=gaps.deduct_residual(monitor, own_wh)))
-    return replace(monitors, levels=tuple(levels))
 
 
 def create_gap_flag(

@@ -257,15 +257,6 @@ def allow_gain_change(
     return replace(monitor, baseline_slack_wh=slack_wh)
 
 
-def deduct_residual(monitor: Monitor, residual_wh: Int64Array) -> Monitor:
-    """`residual_wh` is an estimate by balance, so the step test still accepts the previous baseline."""
-    return replace(
-        monitor,
-        baseline_residual_wh=monitor.baseline_residual_wh - residual_wh,
-        baseline_slack_wh=monitor.baseline_slack_wh + (-SIGNS * residual_wh).clip(0),
-    )
-
-
 def _bound_errors_wh(balances: Balances, sample_wh: Int64Array, parameters: MeteringParameters) -> Int64Array:
     exposure_wh = _bound_sums(balances, np.abs(sample_wh[:SHORTFALL]).max(axis=0))
     drawn_wh = np.abs(balances.sum_meters(sample_wh[GROSS] * (balances.signs < 0)))

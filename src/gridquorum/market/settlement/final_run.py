@@ -27,7 +27,6 @@ from gridquorum.market.reconciliation.day_validation import (
     select_intervals,
 )
 from gridquorum.market.reconciliation.findings import Finding
-from gridquorum.market.reconciliation.gap_monitors import deduct_joiners
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.charges import (
     GapValues,
@@ -47,9 +46,8 @@ from gridquorum.market.settlement.exposure import (
 from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
 from gridquorum.market.settlement.late_refunds import (
-    assign_late_refunds,
     count_late_intervals,
-    estimate_learned_wh,
+    list_pooled_refunds,
     move_late_refunds,
 )
 from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, share_pools, sum_postings
@@ -159,10 +157,6 @@ def advance_run(
     run: FinalRun, history: History, terms: Sequence[IntervalTerms], meter_count: int = MAX_STEP_METER_COUNT
 ) -> tuple[FinalRun, History, FinalOutput]:
     """Do one step. `terms` is by index of the run's window. The run has ended once it outputs its summary."""
-    if (run.validation.phase, run.validation.cursor) == (Phase.CHECK, 0):
-        learned_wh = estimate_learned_wh(run.validation, run.opening_anchors, history.suspense)
-        monitors = deduct_joiners(run.validation.network, history.meters.monitors, learned_wh)
-        history = replace(history, meters=replace(history.meters, monitors=monitors))
     if run.validation.phase != Phase.DONE:
         step = advance_validation(run.validation, history.meters, [item.plan for item in terms], meter_count)
         return (
@@ -222,14 +216,13 @@ def _charge_intervals(
         if index == 0:
             # Late energy was part of its balance's gap in the days of its estimate, so it returns there.
             late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
-            refunds = assign_late_refunds(day, run.opening_anchors, suspense)
-            late_gaps_micros = sum_residuals(network, late_micros) + refunds.restituted_micros
+            pool_micros = values.losses_micros.copy()
+            for refund in list_pooled_refunds(day, run.opening_anchors, suspense):
+                pool_micros[refund.node] -= refund.amounts_micros
             values = values._replace(
-                gaps_micros=values.gaps_micros + late_gaps_micros,
-                losses_micros=values.losses_micros - refunds.pooled_micros,
+                gaps_micros=values.gaps_micros + sum_residuals(network, late_micros),
+                losses_micros=pool_micros,
             )
-            postings += post_revisions(suspense.restitutions, refunds.restitutions, network.site_count)
-            suspense = replace(suspense, restitutions=refunds.restitutions)
             postings += (Posting(LineKind.CORRECTION, *item) for item in enumerate(late_micros[sites].T))
             late_wh, counts = (
                 day.late.energy_wh[:, ELECTRICITY],

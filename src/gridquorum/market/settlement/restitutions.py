@@ -1,7 +1,7 @@
 """What liable sites have paid for a gap. Amounts are in micros.
 
 A ruling takes effect at once. Its restitution is kept, and is revised if another site is then ruled liable
-for the same gap, or if late energy explains a part of it.
+for the same gap.
 """
 
 from collections import defaultdict
@@ -29,7 +29,7 @@ class Restitution(Record, frozen=True):
     # The intervals in which the gap was in doubt.
     first_interval: int
     end_interval: int
-    # By market, less its refunds.
+    # By market.
     amounts_micros: tuple[int, ...]
     # By site and market: its energy in those intervals.
     weights_wh: PackedTable

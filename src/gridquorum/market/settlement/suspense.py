@@ -38,7 +38,7 @@ from gridquorum.protocol.feeder_parents import MAX_FEEDER_DEPTH
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
-# A doubt that began then takes all late energy while it lasts, and its restitution gets none.
+# A doubt that began then takes all late energy while it lasts.
 UNKNOWN_INTERVAL: Final = 0
 
 
@@ -57,13 +57,6 @@ class SuspenseAccounts(Record, frozen=True):
 
     def get_balances(self, node_count: int) -> Int64Array:
         return np.pad(self.balances_micros, ((0, node_count - len(self.balances_micros)), (0, 0)))
-
-    def sum_weights_wh(self, network: MeterNetwork) -> Int64Array:
-        """Return by node and market its sites' energy, each in the longest doubt on its path."""
-        weights_wh = np.zeros((network.site_count, MARKET_COUNT), np.int64)
-        if self.weights_wh is not None:
-            weights_wh[: len(self.weights_wh)] = self.weights_wh.max(2)
-        return network.tree.sum_subtrees(weights_wh)
 
 
 class GapSettlement(NamedTuple):
@@ -279,7 +272,7 @@ def _charge_gaps(
             restitutions.append(
                 Restitution(
                     node,
-                    interval + 1 if first_interval == UNKNOWN_INTERVAL else first_interval,
+                    first_interval,
                     interval + 1,
                     gap.amounts_micros,
                     pack_table(weights_wh),
