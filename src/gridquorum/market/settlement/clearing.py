@@ -81,6 +81,8 @@ class Period(Record, frozen=True):
     grace_day_count: int = 0
     # Only of a provisional day: the rent that its final run will return.
     rent_micros: int = 0
+    # False if `carried_micros` may lack amounts from rules 4. Its invoices then state 0.
+    is_carry_known: bool = True
 
 
 class Clearing(Record, frozen=True):
@@ -357,7 +359,9 @@ def list_accounts(clearing: Clearing) -> list[Account]:
         [
             Invoice(period.first_interval, period.end_interval, period.due_ms, *amounts_micros)
             for amounts_micros in zip(
-                period.amounts_micros.tolist(), period.carried_micros.tolist(), strict=True
+                period.amounts_micros.tolist(),
+                (period.carried_micros * period.is_carry_known).tolist(),
+                strict=True,
             )
         ]
         for period in clearing.closed_periods
@@ -392,6 +396,7 @@ def _merge_periods(first: Period, second: Period) -> Period:
         energy_qwh=first.energy_qwh + second.energy_qwh,
         exposure=merge_exposures(first.exposure, second.exposure),
         carried_micros=first.carried_micros + second.carried_micros,
+        is_carry_known=first.is_carry_known and second.is_carry_known,
     )
 
 

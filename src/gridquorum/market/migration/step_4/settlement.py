@@ -124,13 +124,19 @@ def _migrate_clearing(old: layout_4.Clearing) -> Clearing:
         copy_record(item, Allocation, shares_micros=zeros, energy_qwh=zeros) for item in old.allocations
     )
     # The open days' earlier rent stays in the calls until their final runs.
-    copy_period = partial(copy_record, rent_micros=0, carried_micros=zeros)
+    copy_period = partial(copy_record, rent_micros=0, carried_micros=zeros, is_carry_known=False)
+    open_period = copy_period(old.open_period, Period)
+    if open_period.first_interval == old.provisional_days[0].first_interval:
+        # It has no final day, so all of its amounts are carried.
+        open_period = replace(open_period, carried_micros=open_period.amounts_micros, is_carry_known=True)
     return copy_record(
         old,
         Clearing,
         allocations=tuple(allocations),
-        open_period=copy_period(old.open_period, Period),
-        provisional_days=tuple(copy_period(item, Period) for item in old.provisional_days),
+        open_period=open_period,
+        provisional_days=tuple(
+            copy_period(item, Period, is_carry_known=True) for item in old.provisional_days
+        ),
         closed_periods=tuple(copy_period(item, Period) for item in old.closed_periods),
     )
 
