@@ -189,3 +189,27 @@ def test_agent_that_cannot_save_its_state_delivers_its_queue_before_it_exits(roo
         asyncio.run(service.run_site(setup, SystemClock()))
     assert [call.args[0].digest for call in submit.call_args_list] == [entry.digest for entry in entries]
     assert not list(setup.state_directory.glob("readings/*"))
+
+
+@pytest.mark.parametrize(("block_count", "expected"), [(0, b"new"), (1, b"new"), (12, b"new"), (22, None)])
+def test_reserve_releases_only_the_blocks_that_a_growing_directory_needs(
+    tmp_path, monkeypatch, block_count, expected
+):
+    """The three other files keep one block each, so they can release 21."""
+    allocate_reserve(tmp_path)
+    path, replace_path = tmp_path / "reading", os.replace
+
+    def count_released_blocks():
+        sizes = [(tmp_path / name).stat().st_size for name in RESERVE_NAMES[1:]]
+        return (len(sizes) * RESERVE_FILE_SIZE - sum(sizes)) // 4096
+
+    def replace_if_directory_can_grow(source, destination):
+        if os.path.basename(source) not in RESERVE_NAMES or count_released_blocks() < block_count:
+            raise FULL_DISK
+        replace_path(source, destination)
+
+    monkeypatch.setattr(os, "replace", replace_if_directory_can_grow)
+    with ignore_full_disk():
+        replace_with_reserve(tmp_path, path, b"new")
+    assert (path.read_bytes() if path.exists() else None) == expected
+    assert count_released_blocks() == min(block_count, 21)

@@ -24,6 +24,8 @@ RESERVE_FILE_SIZE: Final = 32 << 10
 _LINK_NAME: Final = "reserve.link"
 # The unit of `st_blocks`.
 _SECTOR_SIZE: Final = 512
+# The usual unit of allocation.
+_BLOCK_SIZE: Final = 4096
 
 # The event loop and the disk thread both write.
 _lock: Final = threading.Lock()
@@ -87,8 +89,26 @@ def _replace_with_spare(spare_path: Path, path: Path, data: bytes) -> None:
     if path.exists():
         with ignore_full_disk():
             os.link(path, link_path)
-    os.replace(spare_path, path)
+    _rename_spare(spare_path, path)
     sync_directory(path.parent)
     if link_path.exists():
         os.replace(link_path, spare_path)
     sync_directory(spare_path.parent)
+
+
+def _rename_spare(spare_path: Path, path: Path) -> None:
+    """If the directory of `path` must grow, the other reserve files release one block for each attempt."""
+    others = [spare_path.with_name(name) for name in RESERVE_NAMES if name != spare_path.name]
+    while True:
+        try:
+            os.replace(spare_path, path)
+            return
+        except OSError as error:
+            largest_path = max(others, key=_get_size)
+            if not is_full_disk_error(error) or _get_size(largest_path) <= _BLOCK_SIZE:
+                raise
+            os.truncate(largest_path, _get_size(largest_path) - _BLOCK_SIZE)
+
+
+def _get_size(path: Path) -> int:
+    return path.stat().st_size if path.exists() else 0
