@@ -15,7 +15,10 @@ The space for one write at a time is allocated as `reserve.*`, since another pro
 **Third fix.** That reserve was freed before the write, so a program that keeps writing took it. The money tester, a model, wrote every 10 ms: the service exited at each start, and delivered none of 51 readings in 100 s.
 A write that finds the disk full now overwrites a reserve file and renames it (`config/disk_reserve.py`). The superseded file takes its place in the reserve, so any number of readings, tips and clock histories need no free block.
 
-**Limit.** A full copy-on-write file system can refuse even a removal, and any file system a name for which the directory must grow. The first handover, and each that needs a further block, uses up one of the four files until 256 KiB are free. A directory of an earlier release gets its reserve at the first start with 256 KiB free.
+**Fourth fix.** On ext4 a new name can need a directory block, so the money tester's queue of 397 readings was still not signed again. If the rename fails, the other reserve files now release one block for each further attempt.
+On a full ext4 image with a writer every 10 ms, queues of 400 and 1,500 readings failed before, and passed with 2 and 7 released blocks.
+
+**Limit.** A full copy-on-write file system can refuse even a removal. A directory can grow by at most 21 blocks, less any that another program takes before the rename. The first handover, and each that needs a further block, uses up one of the four files until 256 KiB are free. A directory of an earlier release gets its reserve at the first start with 256 KiB free.
 
 **Cost.** One `statvfs` per sample and status, 16 KiB for the proofs, and 128 KiB for the reserve.
 

@@ -10,6 +10,9 @@
 No booking makes it 0. Collecting the shares with the next invoice would make the creditors wait for a period, and their claims would be carried over instead.
 The amount stays what the site owes, since programs pay it.
 
-**Cost:** One number in each invoice of a bill, and one array in each period. A default from before the upgrade may be missing from that number.
+**Cost:** One number in each invoice of a bill, and one array in each period.
+
+**Across the upgrade:** Rules 4 did not keep that number, and the migration set it to 0. The money tester, a model, then saw `account` state final rows of 4,640 for 3,260.
+An open period without a final day now carries its whole amount, which is exact. Any other period from before the upgrade states no split. Test: `test_invoice_that_spans_the_upgrade_states_its_whole_carried_amount_or_none`.
 
 **Test:** `tests/market/test_clearing.py`: `test_invoice_has_the_shares_of_a_default_in_its_period`, and the random histories, which compare every invoice with its rows.

@@ -12,7 +12,7 @@
   The bound helps little if the connection is large or the doubt is long. The account then takes all of it, as before, and a thief can gain more than its theft has cost. A joiner that exceeds its connection breaks the bound, at the liable site's cost.
   Late energy that corrects an estimate stays in the account, since it may reveal a gap that nobody has paid for. A first version pooled that too, and moved 5.64 of a recorded ruling to the neighbours. A doubt that spans the upgrade still takes all of it, since its start is unknown. Test: `test_backdated_join_refunds_the_neighbours_while_its_feeder_has_a_case`.
 - **Days from before the upgrade** had today's weights, since rules 4 kept none by market. Their totals are now split by each site's part of heat today, which is exact while that part is constant. Test: `test_backdated_join_refunds_by_the_weights_of_a_day_from_before_the_upgrade`.
-- **A site that has left** got no refund, and now does. It is still not charged for negative late energy, since its collateral may have been returned. Test: `test_backdated_join_refunds_a_site_that_has_left`.
+- **A site that has left** got no refund, and now does. It is still not charged for negative late energy, since its collateral may have been returned. With an uneven load it can get too much or too little, as any other site can. Test: `test_backdated_join_refunds_a_site_that_has_left`.
 - **Still open.** A joiner's unmetered draw stays in its balance's steady error while a gap is in doubt, so the restitution lacks that much in each interval from the join to the ruling: 21.04 for 24.25 in the expected failure `test_join_during_a_theft_removes_the_joiner_from_the_steady_error`.
 - **Reverted attempt.** The run that first saw the joiner deducted its mean late energy from the balance's baseline, weighted by the samples between the joiner's start and the doubt. That was exact for a constant load, but the baseline has learned only the last two hours.
   With random loads, a liable site paid 206.19 for 188.39 where the joiner had drawn only during the doubt. Where it had supplied until hours before the theft, the thief paid 23.39 for 24.25. So the error was as large as the bug's, in cases that had been right.
