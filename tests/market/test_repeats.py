@@ -4,6 +4,7 @@ import pytest
 
 from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT
 from gridquorum.market.exchange import certificate
+from gridquorum.market.solve.attendance import MAX_BLOCK_GAP_MS
 from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.parameters import MarketParameters
@@ -181,3 +182,13 @@ def test_solve_continues_the_search_of_the_repeat_that_gives_way_to_it():
     assert (solve.exchange.requests.prices == repeat.exchange.requests.prices).all()
     assert (solve.exchange.requests.reference_w == repeat.bids.answers.power_w).all()
     assert (solve.first_prices == plan_prices).all(), "silent sites are tested against the plan's prices"
+
+
+def test_wait_that_a_halt_of_the_ledger_has_ended_is_not_in_vain():
+    district = open_warm_solve()
+    run_without_site(district)
+    district.open_solve()
+    assert district.state.solve.task.awaited_sites == (SITE,)
+    district.commit(elapsed_ms=MAX_BLOCK_GAP_MS + 1000, closes_round=False)
+    assert run_without_site(district).failure is None
+    assert district.state.missing_sites[SITE].next_wait_ms <= district.time_ms

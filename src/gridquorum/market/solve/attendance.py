@@ -3,7 +3,8 @@
 1. Rounds are paced until the balance deadline once the LAGGING sites have over 1/8 of a market's first steps,
    or include the grid connection. If the search so far has lacked them, it begins again. Smaller ones are
    detached (see `renewals.py`). They pace the search only if it fails, or if their renewals move the prices.
-2. Until a pacing site's first bid, each round repeats its requests.
+2. Until a pacing site's first bid, each round repeats its requests. The detached sites that have answered by
+   then become pacing too, unless they are tiny, since they add no delay.
 3. A solve that would fail while a LAGGING site's vector is stale awaits that site until the balance deadline,
    unless the detached sites have too little room to prevent that. An overdue search then takes full steps
    again, and one for each answer. After that deadline, it goes on until its timeout while the stale
@@ -101,7 +102,7 @@ def admit_round(
     parameters = roster.parameters
     solve = _discard_stale_grid_bid(solve)
     parent, solve = solve, _admit_bids(solve, submissions, roster, check, findings)
-    solve = _await_large_sites(parent, solve, parameters)
+    solve = _await_large_sites(parent, _pace_quicker_sites(parent, solve), parameters)
     if solve.round > parent.round:
         return solve
     solve = _answer_for_grid(solve)
@@ -115,7 +116,7 @@ def await_lagging_sites(solve: Solve, parameters: MarketParameters) -> Solve | N
     if not (tracker.is_detached.any() and _may_begin_pacing(solve, parameters)):
         return None
     if not (
-        is_needed := find_unsettled_sites(solve) | _find_relieving_sites(solve, tracker.is_detached)
+        is_needed := find_unsettled_sites(solve) | find_relieving_sites(solve, tracker.is_detached)
     ).any():
         return None
     return replace(solve, tracker=tracker.start_pacing(is_needed, Stage.SEARCH))
@@ -126,13 +127,13 @@ def defer_failure(solve: Solve, is_proven: bool) -> Solve | None:
     tracker = solve.tracker
     if solve.stage == Stage.FINAL:
         is_stale = tracker.find_sites(SiteState.LAGGING) & find_held_sites(solve)
-        if _find_relieving_sites(solve, is_stale).any():
+        if find_relieving_sites(solve, is_stale).any():
             return solve
-    elif (is_relieving := _find_relieving_sites(solve, _find_outrun_sites(solve, is_proven))).any():
+    elif (is_relieving := find_relieving_sites(solve, _find_outrun_sites(solve, is_proven))).any():
         # The steps have shrunk in rounds that these sites did not answer.
         tracker = replace(tracker.start_pacing(is_relieving, Stage.BALANCE), needs_each_answer=True)
         return replace(solve, tracker=tracker).replace_search(reopen_search(solve.search))
-    elif (is_relieving := _find_relieving_sites(solve, tracker.is_detached)).any():
+    elif (is_relieving := find_relieving_sites(solve, tracker.is_detached)).any():
         return replace(solve, tracker=tracker.start_pacing(is_relieving, Stage.BALANCE))
     # A pacing site's answers to the smallest steps are still to come.
     if not is_proven and (tracker.find_sites(SiteState.LAGGING) & tracker.is_pacing).any():
@@ -166,7 +167,7 @@ def _find_outrun_sites(solve: Solve, is_proven: bool) -> Mask:
     return np.asarray(tracker.find_sites(SiteState.LAGGING) & is_unproved & is_outrun)
 
 
-def _find_relieving_sites(solve: Solve, is_candidate: Mask) -> Mask:
+def find_relieving_sites(solve: Solve, is_candidate: Mask) -> Mask:
     """Return the candidates with room against a failing search's excess, if it could suffice."""
     search, is_relieving = solve.search, np.zeros(solve.site_count, np.bool_)
     if (signs := search.failing_signs) is None:
@@ -234,6 +235,24 @@ def _find_joinable_sites(solve: Solve, parameters: MarketParameters, is_overdue:
 def _may_begin_pacing(solve: Solve, parameters: MarketParameters) -> bool:
     is_overdue = solve.search.phase == Phase.BALANCING or solve.is_past_search_deadline
     return not is_overdue and solve.round >= parameters.min_round_count
+
+
+def _pace_quicker_sites(parent: Solve, solve: Solve) -> Solve:
+    """Apply rule 2. The pacing sites' latencies are unknown until their first bids."""
+    tracker = solve.tracker
+    if (
+        tracker.paced_stage != Stage.BALANCE
+        or tracker.lacks_first_bid()
+        or not parent.tracker.lacks_first_bid()
+    ):
+        return solve
+    is_pacing = tracker.find_sites(SiteState.LAGGING) & tracker.is_pacing
+    is_needed = tracker.is_detached & (tracker.heard_rounds > 0)
+    is_needed &= tracker.latencies_ms <= tracker.latencies_ms.max(initial=0, where=is_pacing)
+    is_needed &= ~solve.find_tiny_sites(list(range(solve.site_count)))
+    return (
+        replace(solve, tracker=tracker.start_pacing(is_needed, Stage.BALANCE)) if is_needed.any() else solve
+    )
 
 
 def _await_large_sites(parent: Solve, solve: Solve, parameters: MarketParameters) -> Solve:

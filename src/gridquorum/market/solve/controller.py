@@ -4,7 +4,8 @@ When a round has closed, the first of these that applies is done:
 
 1. The solve takes in a withdrawal or a changed limit (see `revisions.py`).
 2. A probe or a stage with relaxed bids has ended, and the next one begins (see `commitment.py`).
-3. If it is infeasible without a large supplier that has just fallen silent, a retry awaits that site.
+3. If it is infeasible without a large supplier that has just fallen silent, a retry awaits that site. So it
+   does for the slow sites that a late correction needs (see `correction_waits.py`).
 4. It gives up a constraint or its on/off decisions, or a retry contains the bids that stop it (see
    `releases.py`). Before such a retry or a failure, it raises its price limit (see `price_limits.py`).
 5. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
@@ -27,6 +28,7 @@ from gridquorum.market.solve.attendance import advance_time, pace_large_sites
 from gridquorum.market.solve.budget import Budget, Stage
 from gridquorum.market.solve.commitment import plan_next_stage
 from gridquorum.market.solve.correction_releases import give_up_limits, reopen_limits
+from gridquorum.market.solve.correction_waits import list_needed_sites, may_await_slow_sites
 from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.deniers import update_missing_sites
 from gridquorum.market.solve.earlier_plans import is_earlier_plan_due, select_result
@@ -46,7 +48,7 @@ from gridquorum.market.solve.revisions import (
 )
 from gridquorum.market.solve.rounds import close_round
 from gridquorum.market.solve.search_state import Verdict
-from gridquorum.market.solve.site_tracker import SiteState
+from gridquorum.market.solve.site_tracker import MIN_LATENCY_MS, SiteState
 from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.solve.staging import create_staging
 from gridquorum.market.solve.submissions import Submissions
@@ -71,9 +73,7 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         budget = Budget.create(block.time_ms, timeout_ms, trigger_ms, is_urgent=True)
         # Margins that the plan in force could not keep would only cost a release.
         task = Task(*terms, budget, None, state.margin_cuts, request.correction, staging=staging)
-        # A grid connection's offer answers for it at once.
-        slow_sites = tuple(site for site in state.slow_sites if site not in state.roster.topology.grid_sites)
-        return _open_solve(state, block, task, (), slow_sites)
+        return _open_solve(state, block, task)
     if is_cold := state.warm_start is None:
         timeout_ms *= 1 + len(state.roster.sites) // SITES_PER_COLD_TIMEOUT
     is_repeat = request.trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested
@@ -142,7 +142,8 @@ def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: F
         task = replace(defer_late_task(task, block.time_ms), revisions=(*task.revisions, Revision.COMMITMENT))
         return revise_solve(state, solve, block, task, is_continued=True)
     tolerance_w = state.roster.parameters.balance_tolerance_w
-    if lost_sites := list_lost_suppliers(solve, state.membership.declarations, tolerance_w):
+    lost_sites = list_lost_suppliers(solve, state.membership.declarations, tolerance_w)
+    if lost_sites := lost_sites or list_needed_sites(solve, _list_correction_latencies(state)):
         # A restarted agent can answer only a solve with a new number.
         task = replace(solve.task, awaited_sites=solve.task.awaited_sites + lost_sites)
         return _end_solve(state, solve, block, findings, task)
@@ -177,7 +178,8 @@ def _end_solve(
 ) -> State:
     result = select_result(solve)
     failure, max_imbalance_w = find_failure(state, result), solve.max_imbalance_w
-    state = _record_attendance(reopen_limits(replace(state, solve=None), solve, block.time_ms), solve)
+    state = reopen_limits(replace(state, solve=None), solve, block.time_ms)
+    state = _record_attendance(state, solve, has_plan=failure is None)
     if failure is None:
         state, max_imbalance_w = publish_solve(state, result, block.height, findings)
     elif retry is not None:
@@ -228,19 +230,25 @@ def _handle_failure(state: State, solve: Solve, failure: SolveFailure, block: Bl
     return charge_failure(state, solve, failure)
 
 
-def _record_attendance(state: State, solve: Solve) -> State:
+def _record_attendance(state: State, solve: Solve, has_plan: bool) -> State:
     """Record the sites that the next solve awaits."""
     tracker = solve.tracker
     if solve.failure_cause != FailureCause.INTERRUPTED and tracker.heard_rounds.any():
         # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
-        missing_sites = update_missing_sites(solve)
+        missing_sites = update_missing_sites(solve, has_plan)
         state = replace(state, is_site_expected=tracker.heard_rounds > 0, missing_sites=missing_sites)
     if state.roster.parameters.min_round_count:
         return state
-    slow_sites = set(tracker.list_slow_sites())
+    slow_sites, latencies_ms = set(tracker.list_slow_sites()), list_latencies(tracker)
     if solve.correction is not None:
-        slow_sites |= set(state.slow_sites).intersection(state.roster.topology.grid_sites)
-    return replace(state, slow_sites=tuple(sorted(slow_sites)), site_latencies_ms=list_latencies(tracker))
+        # A correction awaits only some of the slow sites, and has found the others neither quick nor down.
+        is_unobserved = tracker.is_unobserved
+        is_slow = is_unobserved | tracker.find_sites(SiteState.LAGGING)
+        is_slow[list(state.roster.topology.grid_sites)] = True
+        slow_sites.update(site for site in state.slow_sites if is_slow[site])
+        latencies_ms |= {site: ms for site, ms in state.site_latencies_ms.items() if is_unobserved[site]}
+    latencies_ms = dict(sorted(latencies_ms.items()))
+    return replace(state, slow_sites=tuple(sorted(slow_sites)), site_latencies_ms=latencies_ms)
 
 
 def _list_awaited_sites(state: State, time_ms: int, is_repeat: bool) -> tuple[int, ...]:
@@ -253,6 +261,12 @@ def _list_awaited_sites(state: State, time_ms: int, is_repeat: bool) -> tuple[in
         if missing.next_wait_ms <= time_ms
         and ((is_repeat and site in deniers) or standings[site].has_recent_request(time_ms, timeout_ms))
     )
+
+
+def _list_correction_latencies(state: State) -> dict[int, int]:
+    """Return the latencies in ms by known slow site. A grid connection's offer answers for it at once."""
+    large_sites = (site for site in state.slow_sites if site not in state.roster.topology.grid_sites)
+    return dict.fromkeys(large_sites, MIN_LATENCY_MS) | state.site_latencies_ms
 
 
 def _resume_task(state: State, block: BlockInput, task: Task) -> Task:
@@ -279,13 +293,16 @@ def _open_solve(
         # Under a retry's number, the sites know none of their decisions.
         task = replace(task, staging=task.staging.move_on(StageKind.RELAX))
     solve, latencies_ms = create_solve(state, block, task), state.site_latencies_ms
+    if task.correction is not None:
+        latencies_ms = _list_correction_latencies(state) if may_await_slow_sites(task) else {}
     if lagging_sites or pacing_sites or latencies_ms:
         tracker = solve.tracker.await_sites(lagging_sites + pacing_sites)
         tracker = tracker.await_sites(list(latencies_ms), list(latencies_ms.values()))
         if pacing_sites:
             tracker = tracker.start_pacing(np.isin(np.arange(solve.site_count), pacing_sites), paced_stage)
         solve = replace(solve, tracker=tracker)
-        tracker = pace_large_sites(solve, tracker.is_detached, state.roster.parameters) or tracker
+        if task.correction is None:
+            tracker = pace_large_sites(solve, tracker.is_detached, state.roster.parameters) or tracker
         solve = start_detached_sites(replace(solve, tracker=tracker))
     return replace(state, solve=solve, solve_count=solve.number)
 

@@ -53,8 +53,8 @@ def list_deniers(solve: Solve) -> tuple[int, ...]:
     return _select_widest(solve, (is_denier & ~solve.is_at_offer) | solve.find_unproved_sites())
 
 
-def update_missing_sites(solve: Solve) -> dict[int, MissingSite]:
-    """Apply rules 2 and 5 to the ended `solve`."""
+def update_missing_sites(solve: Solve, has_plan: bool) -> dict[int, MissingSite]:
+    """Apply rules 2 and 5 to the ended `solve`. `has_plan` is whether it is published."""
     new, missing_sites = MissingSite(solve.time_ms + MAX_PROVISIONAL_INTERVAL_COUNT * INTERVAL_MS), {}
     is_missing, is_running = solve.is_awaited & find_silent_sites(solve), solve.tracker.is_present
     is_running[[site for site in solve.missing_sites if not solve.may_await(site)]] = True
@@ -63,20 +63,21 @@ def update_missing_sites(solve: Solve) -> dict[int, MissingSite]:
         missing = solve.missing_sites.get(site, new)
         if solve.tracker.heard_rounds[site]:
             missing = replace(missing, end_ms=new.end_ms)
-        missing_sites[site] = _record_prices(solve, site, missing)
+        missing_sites[site] = _record_prices(solve, site, missing, has_plan)
         if is_awaited_in_vain(solve, site):
             missing_sites[site] = replace(missing_sites[site], next_wait_ms=solve.time_ms + WAIT_SPACING_MS)
     return missing_sites
 
 
-def _record_prices(solve: Solve, site: int, missing: MissingSite) -> MissingSite:
+def _record_prices(solve: Solve, site: int, missing: MissingSite, has_plan: bool) -> MissingSite:
     """Apply rule 3."""
     search, is_unheard = solve.search, not solve.tracker.heard_rounds[site]
     if site in solve.earlier_deniers:
         return missing if is_unheard else replace(missing, prices=None)
     is_denier = search.proof is not None and site in search.proof.deniers
     is_outdated = solve.is_certified if solve.correction is None else is_denier
-    if is_outdated or not is_unheard or solve.find_tiny_sites([site])[0]:
+    # A bid in a solve without a plan has left the site's row as it was.
+    if is_outdated or (has_plan and not is_unheard) or solve.find_tiny_sites([site])[0]:
         return replace(missing, prices=None)
     if missing.prices is not None:
         return missing

@@ -93,7 +93,8 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
     zones = margins.create_zones(topology)
     exchange = start_exchange(parameters, upper_w - lower_w, warm_start, task.first_interval, zones)
     search = create_search(task, exchange, bids, parameters, is_cold=warm_start is None)
-    if warm_start is task.search and warm_start is not None and not task.is_repeat:
+    is_published_search = task.is_repeat and not state.repeat.has_timed_out
+    if warm_start is task.search and warm_start is not None and not is_published_search:
         # A site without a bid is tested against the prices at which it has its row.
         last = start_exchange(parameters, upper_w - lower_w, state.warm_start, task.first_interval, zones)
         search = replace(search, first_prices=last.requests.zone_prices)

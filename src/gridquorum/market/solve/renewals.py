@@ -84,6 +84,9 @@ def renew_requests(solve: Solve, opened: Search) -> Solve:
 
 def is_awaited_in_vain(solve: Solve, site: int) -> bool:
     """Whether the ended `solve` has waited for the silent `site` until its timeout."""
+    if solve.is_interrupted:
+        # That timeout may have passed in the halt of the ledger, when no bid could arrive.
+        return False
     tracker = solve.tracker
     # Only a bid or `await_sites` sets a timeout.
     was_awaited = site in solve.task.awaited_sites or (

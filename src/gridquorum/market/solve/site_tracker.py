@@ -181,6 +181,11 @@ class SiteTracker(Struct, frozen=True, dict=True):
         """Whether a site was heard in this solve or the last, or has asked for this one."""
         return np.asarray(self.was_present | (self.heard_rounds > 0))
 
+    @property
+    def is_unobserved(self) -> Mask:
+        """Whether this solve has neither heard a site nor awaited it as a LAGGING one."""
+        return np.asarray((self.heard_rounds == 0) & (self.timeouts_ms == 0))
+
     @cached_property
     def _pacing_sites(self) -> Int64Array:
         return (self.find_sites(SiteState.LAGGING) & self.is_pacing).nonzero()[0]
