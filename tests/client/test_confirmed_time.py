@@ -11,6 +11,7 @@ from gridquorum.health.clock import BootClock
 from gridquorum.protocol.client_messages import LedgerStatus
 from gridquorum.protocol.keys import SigningKey
 from tests.client.test_reads import start_cluster
+from tests.known_bugs import mark_known_bug
 from tests.network.support import run_in_loop
 
 
@@ -156,3 +157,12 @@ async def test_four_of_five_validators_confirm_the_right_time(monkeypatch, tmp_p
     )
     assert monitor._is_time_confirmed.is_set()
     assert abs(monitor.get_time_ms() - monitor.get_monotonic_ms() - right_ms) < 1000
+
+
+@mark_known_bug("journal/bugs/bug-minority-clocks-redate-readings.md")
+@run_in_loop
+async def test_client_with_a_third_time_does_not_follow_the_slow_half_of_a_tie(monkeypatch, tmp_path):
+    monitor, offset_ms = create_monitor(monkeypatch, (await start_cluster()).genesis, 5, tmp_path / "clock")
+    slow = _Sample(offset_ms - 900_000, 0.0, LedgerStatus())
+    monitor._apply_samples([slow] * 2 + [_Sample(offset_ms - 300_000, 0.0, LedgerStatus(), 600_000)] * 2)
+    assert abs(monitor.get_time_ms() - monitor.get_monotonic_ms() - slow.offset_ms) > 1000

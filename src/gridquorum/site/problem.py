@@ -182,11 +182,13 @@ class LocalProblem:
         # By market: the largest draw, where the trading range allows less than the connection.
         self._cut_draw_w = np.where(limits_w[:, 1:] < connection_w[:, 1:], limits_w[:, 1:], np.inf)
         bounds_w = expand_limits(limits_w, connection_w, remainder)
-        if context.min_draw_kw is not None:
-            bounds_w[0] = np.rint(context.min_draw_kw * W_PER_KW).clip(*bounds_w)
+        if context.min_draw_kw is not None:  # A cut of the supply also applies to fixed plant.
+            bounds_w[0] = np.rint(context.min_draw_kw.clip(max=0) * W_PER_KW).clip(*bounds_w)
         lower_kw, upper_kw = bounds_w / W_PER_KW
         upper_kw[ELECTRICITY] = (upper_kw[ELECTRICITY] - context.grid_margins_kw[0].clip(0)).clip(0)
         lower_kw[ELECTRICITY] = (lower_kw[ELECTRICITY] + context.grid_margins_kw[1].clip(0)).clip(max=0)
+        if context.min_draw_kw is not None:
+            lower_kw = context.min_draw_kw.clip(lower_kw, upper_kw)
         fixed_kw, terms = self._add_devices(context, devices)
         if remainder is not None:
             self.uncontrolled_kw = uncontrolled_kw = _compute_uncontrolled_kw(context, devices, remainder)
