@@ -13,6 +13,7 @@ from gridquorum.market.settlement.uncertified_trades import charge_denials, list
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
+from tests.known_bugs import mark_known_bug
 from tests.market.district import FIRST_INTERVAL, District
 
 BUYER, SELLER = 1, 2
@@ -343,3 +344,22 @@ def test_denier_gets_the_last_certified_price_in_an_interval_that_begins(is_corr
     surcharge_micros = sum(item.amounts_micros[SELLER] for item in postings)
     surcharge_micros += state.settlement.penalties.surcharges_micros.get(SELLER, 0)
     assert get_cost(state, 0, SELLER) + surcharge_micros / MICROS_PER_CURRENCY == -125 * 0.25
+
+
+@mark_known_bug("journal/bugs/bug-sole-denier-escapes-buy-back.md")
+def test_sole_denier_is_no_better_off_than_with_a_certificate_for_its_held_row():
+    """SELLER buys its sale back in a plan that BUYER denies, is held at 0, and then sells again."""
+
+    def compute_total_cost(is_denying):
+        state = District().state
+        state = book_plans(
+            state,
+            create_plan(state, 400_000, 0.125),
+            create_plan(state, 0, 0.25, False, deniers=(BUYER,)),
+            create_plan(state, 0, 0.5, not is_denying, deniers=(SELLER,) * is_denying),
+            create_plan(state, 400_000, 0.125),
+        )
+        costs = (get_cost(state, offset, SELLER) for offset in range(HORIZON))
+        return sum(costs) + sum_surcharges_micros(state, SELLER) / MICROS_PER_CURRENCY
+
+    assert compute_total_cost(is_denying=True) >= compute_total_cost(is_denying=False)
