@@ -35,21 +35,21 @@ higher registers, and look like a rollback. For the same reason the true offset 
 
 A false step forward that is undone within a first queue moves no reading either (`test_false_step_forward_that_is_undone_within_a_first_queue_moves_no_reading`).
 
-**`meter sign` without `--submit`** cannot recall what it has printed, so it states the step again, as 0.3.0 did. Its chain file keeps the clock's offset at the first reading.
-The pages keep the signed times, and so stay independent of the order of arrival. The installation stores the step, its bill shows it, and the final run adds it when it loads the samples (`clock_steps.py`, `samples.py`).
+**Failed attempt for `meter sign` without `--submit`.** The command cannot recall what it has printed, so it stated its clock's step again, as 0.3.0 did, and revoked it if the clock went back.
+The pages kept the signed times. The installation stored the step, its bill showed it, and the final run added it to the earlier readings' times, if each had arrived at least that late.
 
-| Case, in kWh | Signed times stand | A prototype that trusts any step | Now |
+| Case, in kWh | Signed times stand | A prototype that trusts any step | The attempt |
 | --- | --- | --- | --- |
 | A clock that starts 30 minutes behind (a right one: 640) | 540 | 640 | 640 |
-| A false step forward that is undone within a queue (true: 720) | 720 | 820 | 720: later readings revoke the step |
 | An idle meter that states a step, to replace its readings by its rows (true: 0) | 0 | 300 | 0, unless the readings were that late |
+| A false step forward that is undone within a queue (true: 720) | 720 | 820 | 720 in its test, but 820 through the command |
 
-A reading moves at most to its arrival, so a meter gains nothing that it could not have by starting late. A step is also ignored if the rating does not allow the span's energy in the remaining time.
-An installation has one step, so a second correction is ignored. A first reading moves at most to the end of its day, since the next run lacks its page. The measured energy is then kept, but a part of the estimate is still lost.
-The cost is two numbers for each installation and bill, and one for each meter whose readings have all been late.
+Under load the command [never revoked a false step](bug-false-clock-step-is-not-revoked.md), so a site paid for energy that it had not drawn. That is worse than a lost estimate, and the attempt was undone.
+It had also ignored a second correction, and lost a part of the estimate across a day's end.
 
-**Inherent.** No monotonic clock dates the readings of an earlier boot, or samples with their own old times. They equal those of an idle gap (`test_wrong_clock_before_a_reboot_has_the_readings_of_an_idle_gap`), so their times stand, and only opening registers keep their total.
-`test_clock_before_a_reboot_changes_no_total_without_a_record_of_the_opening_registers` is expected to fail.
+**Still open.** The ledger cannot date the readings of an earlier boot, of `meter sign` or of samples with their own old times. They equal those of an idle gap (`test_wrong_clock_before_a_reboot_has_the_readings_of_an_idle_gap`), so their times stand, and only opening registers keep their total.
+For an earlier boot and for old samples that is inherent, since no monotonic clock dates them.
+Release 0.3.0 billed the 640 kWh there too, so `test_clock_of_the_command_changes_no_total_without_a_record_of_the_opening_registers` is expected to fail.
 
 `meter sign --submit` has a link by definition, so it now asks the validators for the time before it signs (`test_command_submits_its_reading_with_the_validators_time`). That costs one more connection for each reading.
 Without the option the command may be offline, and its printed readings cannot be recalled.

@@ -5,16 +5,20 @@ import asyncio
 import numpy as np
 import pytest
 
-from gridquorum.client import meter as meter_client
+from gridquorum.cli import meter as meter_commands
 from gridquorum.client.meter import ReadingChain
+from gridquorum.client.readings import parse_reading
 from gridquorum.config.client_config import Credentials
+from gridquorum.config.genesis_file import write_genesis_file
+from gridquorum.config.key_files import KeyRole, write_key_file
+from gridquorum.health.clock import BootClock
 from gridquorum.local_io import reading_queue
 from gridquorum.meter import clock_history
 from gridquorum.meter.service import MeterService
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.payloads import ReadingAfterGap
 from gridquorum.protocol.units import MINUTE_MS
-from tests.audit.statements import shorten_days
+from tests.deployment.founders import sign_reading
 from tests.known_bugs import mark_known_bug
 from tests.market.test_metering import CLEAN_WH, Bench, bill_first_queue
 
@@ -27,7 +31,6 @@ class Gateway:
     def __init__(self, directory, steps_wh):
         self.bench, self.steps_wh, self.entries = Bench(), steps_wh, []
         self.minute = self.lag_minutes = 0
-        self.minutes = []
         credentials = Credentials(self.bench.genesis, self.bench.keys.sites[0].meter)
         self.signer_arguments = credentials, directory / "meter", self
 
@@ -45,14 +48,11 @@ class Gateway:
         """Each opens the chain again, as `meter sign` does."""
         for minute in minutes:
             self.minute, self.lag_minutes = minute, lag_minutes
-            self.minutes.append(minute)
             chain, time_ms = (
                 ReadingChain(*self.signer_arguments),
                 self.get_time_ms() - age_minutes * MINUTE_MS,
             )
-            self.entries.append(
-                chain.sign_reading(time_ms, self.read_registers_wh(), is_local_time=not age_minutes)
-            )
+            self.entries.append(chain.sign_reading(time_ms, self.read_registers_wh()))
 
     def start_service(self):
         return MeterService(*self.signer_arguments, self.bench.genesis.sites[0].meter)
@@ -108,84 +108,51 @@ def test_clock_that_is_corrected_within_a_first_queue_changes_no_total(gateway):
     gateway.check_billed_energy(has_wrong_clock=True)
 
 
-def bill_timely_readings(gateway, delay_minutes=0):
-    """Each entry arrives `delay_minutes` after it was signed."""
-    bench = gateway.bench
-    for minute, entry in zip(gateway.minutes, gateway.entries, strict=True):
-        bench.commit([entry], bench.start_ms + (minute + delay_minutes) * MINUTE_MS)
-    bench.commit(time_ms=bench.state.settlement.deadline_ms)
-    return bench.get_billed_wh()
-
-
-@pytest.mark.parametrize("is_queued", [True, False])
-@pytest.mark.parametrize("lag_minutes", [0, 7, 30])
+@pytest.mark.parametrize(
+    "lag_minutes", [0, pytest.param(30, marks=mark_known_bug("no monotonic clock dates these readings"))]
+)
 def test_clock_of_the_command_changes_no_total_without_a_record_of_the_opening_registers(
-    lag_minutes, is_queued, gateway
+    lag_minutes, gateway
 ):
     gateway.sign_readings(range(30, 45), lag_minutes)
     gateway.sign_readings(range(45, END_MINUTE + 1))
     expected_wh = 30 * ESTIMATE_WH_PER_MINUTE + gateway.steps_wh[30:].sum()
-    billed_wh = (
-        bill_first_queue(gateway.bench, gateway.entries) if is_queued else bill_timely_readings(gateway)
-    )
-    assert billed_wh == pytest.approx(expected_wh, abs=2)
+    assert bill_first_queue(gateway.bench, gateway.entries, True) == pytest.approx(expected_wh, abs=2)
 
 
-@mark_known_bug("no monotonic clock dates the readings of an earlier boot")
-def test_clock_before_a_reboot_changes_no_total_without_a_record_of_the_opening_registers(
-    gateway, monkeypatch
-):
-    gateway.sign_readings(range(30, 45), 30)
-    monkeypatch.setattr(meter_client, "read_boot_id", lambda: "second boot")
-    gateway.sign_readings(range(45, END_MINUTE + 1))
-    expected_wh = 30 * ESTIMATE_WH_PER_MINUTE + gateway.steps_wh[30:].sum()
-    assert bill_first_queue(gateway.bench, gateway.entries) == pytest.approx(expected_wh, abs=2)
-
-
-def test_wrong_clock_before_a_reboot_has_the_readings_of_an_idle_gap(tmp_path, monkeypatch):
+def test_wrong_clock_before_a_reboot_has_the_readings_of_an_idle_gap(tmp_path):
     samples = []
     for lag_minutes in (30, 0):
         (directory := tmp_path / str(lag_minutes)).mkdir()
         gateway = Gateway(directory, np.full(END_MINUTE, 6_000))
         gateway.steps_wh[slice(30) if lag_minutes else slice(14, 44)] = 0
-        for boot, minutes in enumerate((range(lag_minutes, lag_minutes + 15), range(45, END_MINUTE + 1))):
-            monkeypatch.setattr(meter_client, "read_boot_id", lambda boot=boot: str(boot))
-            gateway.sign_readings(minutes, lag_minutes * (boot == 0))
+        gateway.sign_readings(range(lag_minutes, lag_minutes + 15), lag_minutes)
+        # The reboot restarts the monotonic clock.
+        gateway.get_monotonic_ms = lambda gateway=gateway: (gateway.minute - 45) * MINUTE_MS
+        gateway.sign_readings(range(45, END_MINUTE + 1))
         payloads = [entry.payload for entry in gateway.entries]
         samples.append([(type(item), item.time_ms, item.registers_wh) for item in payloads])
     assert samples[0] == samples[1]
 
 
-@pytest.mark.parametrize("lag_minutes", [-30, 10])
-def test_false_step_of_the_commands_clock_that_is_undone_changes_no_total(lag_minutes, gateway):
-    gateway.sign_readings(range(15))
-    gateway.sign_readings(range(26, 30), lag_minutes)
-    gateway.sign_readings(range(60, END_MINUTE + 1))
-    assert bill_first_queue(gateway.bench, gateway.entries, True) == gateway.steps_wh.sum()
-
-
-@pytest.mark.parametrize(("day_interval_count", "estimated_minutes"), [(2, 30), (3, 45), (4, 50), (5, 50)])
-def test_clock_step_across_the_end_of_a_day_loses_no_measured_energy(
-    day_interval_count, estimated_minutes, tmp_path, monkeypatch
+@pytest.mark.parametrize("lead_minutes", [0, 10, 30])
+def test_false_step_of_the_commands_clock_that_is_undone_changes_no_total(
+    lead_minutes, gateway, tmp_path, monkeypatch
 ):
-    """A first reading moves at most to the end of the day in which it was signed."""
-    shorten_days(monkeypatch, day_interval_count)
-    gateway = Gateway(tmp_path, np.full(END_MINUTE, 6_000))
-    gateway.sign_readings(range(50, 100), 50)
-    gateway.sign_readings(range(100, END_MINUTE + 1))
-    expected_wh = estimated_minutes * ESTIMATE_WH_PER_MINUTE + gateway.steps_wh[50:].sum()
-    assert bill_first_queue(gateway.bench, gateway.entries) == pytest.approx(expected_wh, abs=2)
-
-
-@pytest.mark.parametrize("delay_minutes", [0, 5])
-def test_stated_step_moves_no_reading_beyond_its_arrival(delay_minutes, gateway):
-    """A supplier could otherwise replace its measured outage by its rows."""
-    gateway.steps_wh[:] = 0
-    gateway.sign_readings(range(15))
-    gateway.get_monotonic_ms = lambda: (gateway.minute - 60) * MINUTE_MS
-    gateway.sign_readings(range(90, END_MINUTE + 1))
-    assert gateway.entries[15].payload.clock_step_ms == 60 * MINUTE_MS
-    assert bill_timely_readings(gateway, delay_minutes) == 0
+    """It runs `meter sign`, which marks the load across the step back with an offset."""
+    genesis, key = gateway.signer_arguments[0]
+    (directory := tmp_path / "gateway").mkdir()
+    write_genesis_file(directory / "genesis.json", genesis)
+    write_key_file(directory / "meter.key", key, KeyRole.METER)
+    (directory / "meter.toml").write_text('genesis = "genesis.json"\nkey = "meter.key"\n')
+    monkeypatch.setattr(meter_commands, "get_time_ms", gateway.get_time_ms)
+    monkeypatch.setattr(BootClock, "get_time_ms", gateway.get_time_ms)
+    monkeypatch.setattr(BootClock, "get_monotonic_ms", gateway.get_monotonic_ms)
+    for minute in (0, 5, 6, 7, 8, 9, *range(15, END_MINUTE + 1, 15)):
+        gateway.minute, gateway.lag_minutes = minute, -lead_minutes * (minute in (6, 7))
+        *_warnings, line = sign_reading(tmp_path, directory.name, gateway.read_registers_wh()[0]).splitlines()
+        gateway.entries.append(parse_reading("stdout", line, genesis.fingerprint).entry)
+    assert bill_first_queue(gateway.bench, gateway.entries, lead_minutes > 0) == gateway.steps_wh.sum()
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -123,10 +123,7 @@ def run_sign(
         )
         card_check.record_sample(time_ms, registers_wh)
         register_history = RegisterHistory(offsets.list_jumps(time_ms), card_check=card_check.states)
-        is_local_time = timestamp is None and not is_submitted
-        entry = chain.sign_reading(
-            time_ms, registers_wh, offsets_wh, history=register_history, is_local_time=is_local_time
-        )
+        entry = chain.sign_reading(time_ms, registers_wh, offsets_wh, history=register_history)
     for message in card_check.describe_mismatches().values():
         typer.echo(f"warning: {message}", err=True)
     for register, name in enumerate(REGISTER_NAMES):

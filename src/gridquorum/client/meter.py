@@ -15,18 +15,16 @@ from gridquorum.config.disk_reserve import replace_with_reserve
 from gridquorum.config.durable_files import create_directory, lock_directory
 from gridquorum.config.times import format_time
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
-from gridquorum.health.clock import BootClock, read_boot_id
+from gridquorum.health.clock import BootClock
 from gridquorum.network import Clock
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.payloads import (
     MAX_CLOCK_SKEW_MS,
-    MIN_CLOCK_STEP_MS,
     NO_OFFSETS,
     NO_POWER_BOUNDS,
     Reading,
-    ReadingAfterGap,
     create_reading,
     get_offsets_wh,
 )
@@ -56,16 +54,6 @@ class RegisterHistory(msgspec.Struct, frozen=True):
 NO_HISTORY: Final = RegisterHistory()
 
 
-class _FirstClock(msgspec.Struct, frozen=True):
-    """The clock that has dated all readings of the chain's key."""
-
-    boot_id: str
-    # The first reading's time minus the monotonic clock.
-    offset_ms: int
-    max_time_ms: int
-    stated_step_ms: int | None = None
-
-
 class _ChainTip(msgspec.Struct, frozen=True):
     sequence: int
     time_ms: int
@@ -78,7 +66,6 @@ class _ChainTip(msgspec.Struct, frozen=True):
     # Release 0.4.0 stored neither.
     key: bytes = b""
     history: RegisterHistory = NO_HISTORY
-    first_clock: _FirstClock | None = None
 
 
 class ReadingChain:
@@ -125,18 +112,11 @@ class ReadingChain:
         offsets_wh: Sequence[int] = NO_OFFSETS,
         power_bounds_w: Sequence[int] = NO_POWER_BOUNDS,
         history: RegisterHistory = NO_HISTORY,
-        is_local_time: bool = False,
     ) -> Entry:
-        """The new tip is durable before the reading is returned.
-
-        With `is_local_time`, `time_ms` is the clock's present time, and the reading states that clock's step.
-        """
+        """The new tip is durable before the reading is returned."""
         registers_wh = [value % REGISTER_MODULUS for value in registers_wh]
         reading = create_reading(0, time_ms, registers_wh, ZERO_DIGEST, offsets_wh, power_bounds_w)
-        first_clock = None
-        if is_local_time:
-            first_clock, reading = self._add_clock_step(reading)
-        tip = replace(self._tip or self._create_tip(time_ms), history=history, first_clock=first_clock)
+        tip = replace(self._tip or self._create_tip(time_ms), history=history)
         return self._extend_chain(tip, [reading])[0].entry
 
     def is_overtaken(self, next_sequence: int) -> bool:
@@ -156,25 +136,6 @@ class ReadingChain:
         distinct = {(reading.time_ms, reading.registers_wh): reading for reading in readings}
         tip = _ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence, history=history or self.history)
         return self._extend_chain(tip, distinct.values())
-
-    def _add_clock_step(self, reading: Reading) -> tuple[_FirstClock | None, Reading]:
-        """The ledger needs the true time of a meter's first reading, which no later boot can measure."""
-        offset_ms = reading.time_ms - round(self._clock.get_monotonic_ms())
-        if self._tip is None or self._tip.key not in (b"", self._key.public_key):
-            return _FirstClock(read_boot_id(), offset_ms, reading.time_ms), reading
-        if (first := self._tip.first_clock) is None or first.boot_id != read_boot_id():
-            return None, reading
-        # The ledger refuses a reading that precedes another, and one with offsets has no field for a step.
-        if reading.time_ms <= first.max_time_ms:
-            return first, reading
-        step_ms, first = offset_ms - first.offset_ms, replace(first, max_time_ms=reading.time_ms)
-        step_ms *= step_ms >= MIN_CLOCK_STEP_MS
-        # A revocation is repeated, since the ledger may refuse the first readings after a step back.
-        is_due = not first.stated_step_ms if step_ms else first.stated_step_ms is not None
-        if not is_due or type(reading) is not Reading:
-            return first, reading
-        fields = reading.sequence, reading.time_ms, reading.registers_wh, reading.previous_digest
-        return replace(first, stated_step_ms=step_ms), ReadingAfterGap(*fields, step_ms)
 
     def _create_tip(self, time_ms: int) -> _ChainTip:
         """Starting from the clock puts a meter that lost its file beyond every number that it has used."""

@@ -31,5 +31,3 @@ class BilledMeter(Record, frozen=True):
     opening_registers_wh: tuple[tuple[int, ...], ...]
     closing_registers_wh: tuple[tuple[int, ...], ...]
     anchors: tuple[Anchor, ...]
-    # The time of the reading that has stated a step of its clock, and that step. From rules version 5 on.
-    clock_step_ms: tuple[int, int] = (0, 0)

@@ -37,7 +37,7 @@ from gridquorum.protocol.entry_scanner import (
     scan_entries,
 )
 from gridquorum.protocol.keys import Purpose
-from gridquorum.protocol.payloads import Bid, Reading, ReadingAfterGap, get_offsets_wh, get_power_bounds_w
+from gridquorum.protocol.payloads import Bid, Reading, get_offsets_wh, get_power_bounds_w
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 _DIGEST_TYPE: Final = np.dtype(f"V{DIGEST_SIZE}")
@@ -176,15 +176,6 @@ class EntryTable(Sequence[Entry]):
             rows[:, OFFSETS_WH:POWER_BOUNDS_W].copy(),
             rows[:, POWER_BOUNDS_W:].copy(),
         )
-
-    def read_clock_steps_ms(self, indexes: Int64Array) -> dict[int, int]:
-        """Return by position in `indexes`, which are those of readings, each stated step of a clock."""
-        tags = self.data[self.rows[indexes, START] + PAYLOAD_OFFSET + 1]
-        positions = np.flatnonzero(tags == ReadingAfterGap.__struct_config__.tag).tolist()
-        payloads = {position: self[indexes.item(position)].payload for position in positions}
-        return {
-            key: item.clock_step_ms for key, item in payloads.items() if isinstance(item, ReadingAfterGap)
-        }
 
     def _gather_bytes(self, starts: Int64Array, size: int) -> ByteArray:
         """Return a row of `size` bytes for each of `starts`."""

@@ -16,8 +16,6 @@ from gridquorum.protocol.votes import Vote
 
 # How far a reading may be ahead of its block. Block time is within 2 s of the validators' clocks.
 MAX_CLOCK_SKEW_MS = 10_000
-# No reading states a smaller step of its clock.
-MIN_CLOCK_STEP_MS = 60_000
 # The ledger answers a copy of one of a meter's latest readings with the first verdict.
 REMEMBERED_READING_COUNT = 64
 # In intervals: how many fit one FeederRestriction, and how far ahead it may end.
@@ -88,7 +86,7 @@ class Reading(Record, frozen=True, tag=5):
 
 
 class ReadingAfterGap(Reading, frozen=True, tag=9):
-    """The clock has stepped forward by `clock_step_ms` since the previous reading. 0 revokes a step."""
+    """Gateways of release 0.3.0 signed it, and may have queued it. No rule reads its last field."""
 
     clock_step_ms: Counter
 

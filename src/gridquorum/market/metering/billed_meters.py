@@ -26,12 +26,12 @@ def describe_meters(
     is_billed &= np.isin(installations.sites, sites)
     indexes, meters = np.flatnonzero(is_billed), defaultdict[int, list[BilledMeter]](list)
     billed = select_rows(installations, indexes)
-    # Without the first and the last two, the columns are in the order of BilledMeter's other fields.
+    # Without the first and the last two, the columns are in the order of BilledMeter's fields.
     rows = zip(*(_convert_lists(column.tolist()) for column in astuple(billed)[2:-2]), strict=True)
-    for row, ((*values, step_ms), row_anchors) in enumerate(
+    for row, (values, row_anchors) in enumerate(
         zip(rows, list_anchors(select_rows(anchors, indexes)), strict=True)
     ):
-        fields: tuple[Any, ...] = (int(indexes[row]), billed.get_key(row), *values, row_anchors, step_ms)
+        fields: tuple[Any, ...] = (int(indexes[row]), billed.get_key(row), *values, row_anchors)
         meters[int(billed.sites[row])].append(BilledMeter(*fields))
     return meters
 
@@ -44,11 +44,11 @@ def list_anchors(anchors: Anchors) -> list[tuple[Anchor, ...]]:
 
 def load_meters(meters: Sequence[BilledMeter]) -> tuple[Installations, Anchors]:
     """Invert `describe_meters` for one site, which gets index 0. `meters` is not empty."""
-    _, keys, *columns, rows, steps_ms = zip(*map(astuple, meters), strict=True)
+    _, keys, *columns, rows = zip(*map(astuple, meters), strict=True)
     sites = np.zeros(len(meters), np.int64)
     arrays = [np.array(column, np.int64) for column in columns]
     # Its pages are relative to the opening registers.
-    fields = (sites, sites + NO_INDEX, *arrays, np.array(steps_ms, np.int64), decode_keys(keys), arrays[-2])
+    fields = (sites, sites + NO_INDEX, *arrays, decode_keys(keys), arrays[-2])
     cells = zip(*(astuple(anchor) for row in rows for anchor in row), strict=True)
     anchors = (array.reshape(len(meters), MARKET_COUNT, *array.shape[1:]) for array in map(np.array, cells))
     return Installations(*fields), Anchors(*anchors)

@@ -53,8 +53,6 @@ class Installations(Record, frozen=True):
     max_sample_ages_ms: Int64Array
     opening_registers_wh: Int64Array
     closing_registers_wh: Int64Array
-    # A time and a step of its clock: the final run adds the step to the readings' times before that time.
-    clock_steps_ms: Int64Array
     # Each in little-endian words.
     keys: Int64Array
     # What pages subtract from its registers: the opening ones, or else those of its first stored reading.
@@ -125,7 +123,6 @@ def create_installations(meters: Sequence[NewMeter]) -> tuple[Installations, Anc
         ages_ms,
         stack_values(opening_wh, *_REGISTER_SHAPE),
         unknown_wh,
-        np.zeros((len(meters), 2), np.int64),
         decode_keys([item.key for item in meters]),
         stack_values(opening_wh, *_REGISTER_SHAPE),
     )

@@ -64,8 +64,6 @@ def select_samples(
     intervals = range(window.first_interval - 1, window.first_interval + len(window.indexes) + 1)
     # Later readings may still change the last one of the interval after the window.
     readings = load_readings(pages, intervals, indexes, installations.page_bases_wh)[:, :-1]
-    if window.lookahead_count and installations.clock_steps_ms.any():
-        _apply_clock_steps(readings, installations, has_opening, window)
     times_ms = readings[:, None, :, page_columns.TIME_MS] - window.start_ms
     # The records' registers take precedence over a reading with the same time.
     is_used = ((starts_ms + has_opening)[..., None] <= times_ms) & (
@@ -99,19 +97,6 @@ def select_samples(
         *counts.shape, len(window.indexes)
     )
     return ValidSamples(samples[is_valid], valid_counts, has_opening, starts_ms, ends_ms, offsets_wh)
-
-
-def _apply_clock_steps(
-    readings: Int64Array, installations: Installations, has_opening: Mask, window: Window
-) -> None:
-    """Correct the times of `readings` in place. `has_opening` is by channel."""
-    times_ms, (ends_ms, steps_ms) = readings[..., page_columns.TIME_MS], installations.clock_steps_ms.T
-    is_early = (times_ms != MISSING_MS) & (times_ms < ends_ms[:, None])
-    # The next day lacks these pages, so a first reading has to become this day's anchor.
-    room_ms = (window.end_ms - times_ms.min(1, initial=window.end_ms, where=is_early)).clip(0)
-    times_ms += np.where(has_opening.all(1), steps_ms, np.minimum(steps_ms, room_ms))[:, None] * is_early
-    end_ms = window.start_ms + (len(window.indexes) + 1) * INTERVAL_MS
-    times_ms[is_early & (times_ms >= end_ms)] = MISSING_MS
 
 
 def _find_first_values(readings: Int64Array, is_used: Mask) -> Mask:

@@ -87,8 +87,6 @@ class OpenDays(Record, frozen=True):
     changed_installations: tuple[int, ...] = ()
     # By interval and market: the district's prices up to the first open interval.
     past_prices: Int64Array = field(default_factory=lambda: np.zeros((0, MARKET_COUNT), np.int64))
-    # By installation whose readings have all arrived at least MIN_CLOCK_STEP_MS late: their least delay.
-    min_delays_ms: dict[int, int] = field(default_factory=dict)
 
     @property
     def first_open_interval(self) -> int:

@@ -1,6 +1,7 @@
 """Passes each of a block's entries, but its bids and declarations, to the package that applies it."""
 
 from collections.abc import Sequence
+from functools import reduce
 from typing import Final
 
 from msgspec.structs import replace
@@ -89,8 +90,7 @@ def apply_block_readings(
     old_table = state.metering.table
     state = replace(state, metering=metering, credit=replace(state.credit, cases=cases))
     state = replace_refuted_openings(state, old_table)
-    for accepted in admitted.accepted:
-        state = record_readings(state, accepted, block)
+    state = reduce(record_readings, admitted.accepted, state)
     balancing = count_spans(state.balancing_input, admitted.spans, block.time_ms)
     # Each suspension has its own evidence and ruling. The service records between them bound their number.
     cases = case_rules.add_cases(cases, admitted.flags)

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.core.block import BlockInput
 from gridquorum.market.metering.installations import NEVER_MS, NO_INDEX, UNKNOWN_REGISTER_WH, select_rows
 from gridquorum.market.metering.meter_table import (
     CARD_RESOLUTIONS_WH,
@@ -21,7 +20,6 @@ from gridquorum.market.metering.recorded_registers import find_closing_registers
 from gridquorum.market.metering.services import ServiceCache, approve_service, find_start_ms
 from gridquorum.market.metering.usage import END_MS, START_MS, cut_spans
 from gridquorum.market.settlement import open_days
-from gridquorum.market.settlement.clock_steps import record_clock_steps
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.settlement.settlement import describe_meter
 from gridquorum.market.state import State
@@ -106,7 +104,7 @@ def replace_refuted_openings(state: State, old_table: Int64Array) -> State:
     return state if days is state.settlement.days else _replace_days(state, days)
 
 
-def record_readings(state: State, accepted: AcceptedReadings, block: BlockInput) -> State:
+def record_readings(state: State, accepted: AcceptedReadings) -> State:
     """Add the readings to their pages."""
     if not len(accepted.meters):
         return state
@@ -120,9 +118,6 @@ def record_readings(state: State, accepted: AcceptedReadings, block: BlockInput)
     is_counted &= columns.times_ms <= days.installations.ends_ms[installations]
     if is_counted.any():
         days = _open_backdated_installations(days, installations[is_counted], rows[is_counted])
-        steps_ms = block.entries.read_clock_steps_ms(columns.indexes[is_counted])
-        times_ms, spans = columns.times_ms[is_counted], accepted.spans[is_counted]
-        days = record_clock_steps(days, installations[is_counted], times_ms, spans, steps_ms, block.time_ms)
         days = open_days.add_readings(days, installations[is_counted], rows[is_counted])
     return _replace_days(state, days)
 

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import ZERO_PAIR
 from gridquorum.market.core.packed_tables import PackedColumn, PackedTable
-from gridquorum.market.metering.installations import Installations
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import copy_record, unpack_array
 from gridquorum.market.migration.step_4.past_prices import recover_past_prices
@@ -64,8 +63,6 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
         days=copy_record(
             days,
             OpenDays,
-            installations=_migrate_installations(days.installations),
-            min_delays_ms={},
             terms=terms,
             history=history,
             run=run,
@@ -154,10 +151,4 @@ def _migrate_suspense(old: layout_4.SuspenseAccounts) -> SuspenseAccounts:
 
 def _migrate_validation(old: layout_4.DayValidation) -> DayValidation:
     errors_wh = np.zeros(old.is_in_doubt.shape, np.int64)[:, None].repeat(MARKET_COUNT, 1)
-    return copy_record(
-        old, DayValidation, errors_wh=errors_wh, installations=_migrate_installations(old.installations)
-    )
-
-
-def _migrate_installations(old: layout_4.Installations) -> Installations:
-    return copy_record(old, Installations, clock_steps_ms=np.zeros((len(old.starts_ms), 2), np.int64))
+    return copy_record(old, DayValidation, errors_wh=errors_wh)
