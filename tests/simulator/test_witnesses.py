@@ -9,13 +9,13 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.client_messages import WitnessAnswer
 from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.keys import is_signature_valid
 from gridquorum.protocol.proofs import Proof
-from gridquorum.protocol.votes import Certificate, Statement, VoteKind
+from gridquorum.protocol.votes import Certificate, Statement, Vote, VoteKind
 from gridquorum.storage.offload import restore_segments
 from gridquorum.storage.store import StoreLimits
-from gridquorum.validator.messages import BlockProposal, SyncResponse
+from gridquorum.validator.messages import BlockProposal, HistoryResponse, SyncResponse
 from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
-from tests.known_bugs import mark_known_bug
 from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.cluster import Settings, start_cluster
@@ -307,10 +307,7 @@ def test_proof_that_one_validator_gets_stops_all(create_cluster):
     assert cluster.ledger.height == height
 
 
-@pytest.mark.parametrize(
-    "has_block",
-    [False, pytest.param(True, marks=mark_known_bug("journal/bugs/bug-proof-at-tip-hides-lost-vote.md"))],
-)
+@pytest.mark.parametrize("has_block", [False, True])
 def test_proof_with_a_lost_vote_counts_whether_or_not_its_block_has_been_fetched(create_cluster, has_block):
     """No peer shows that vote, and the block comes with the other three signatures."""
     cluster = create_cluster()
@@ -328,6 +325,131 @@ def test_proof_with_a_lost_vote_counts_whether_or_not_its_block_has_been_fetched
         wait_until(cluster, "the block", 10_000, lambda: host.node.chain.height >= height)
     host.node.witnesses.receive_proof(replace(proof, certificate=certificate))
     assert host.node.recovery.has_lost_votes
+
+
+def stop_last_host(cluster):
+    run_to_height(cluster, 3)
+    cluster.hosts[3].crash(restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, 12)
+    return cluster.hosts[3]
+
+
+def boot_with_closed_gate(cluster, host):
+    """The host fetches all blocks, and casts no vote."""
+    height = cluster.ledger.height
+    host.boot()
+    host.node.recovery.open_gate = lambda: None
+    wait_until(cluster, "the blocks", 10_000, lambda: host.node.chain.height >= height)
+    assert not host.node.recovery.has_lost_votes
+
+
+@pytest.mark.parametrize("has_handover", [False, True])
+def test_proof_below_the_tip_shows_a_lost_vote(create_cluster, has_handover):
+    cluster = create_cluster()
+    host = stop_last_host(cluster)
+    proof = sign_proof(cluster, cluster.ledger.headers[8], [0, 1, 3])
+    if has_handover:
+        replacement = Replacement(cluster, 0)
+        wait_until(cluster, "the handover", 30_000, lambda: replacement.is_final)
+        replacement.start_successor()
+    boot_with_closed_gate(cluster, host)
+    host.node.witnesses.receive_proof(proof)
+    assert host.node.recovery.has_lost_votes
+
+
+def test_proof_between_the_tip_and_a_higher_proof_shows_a_lost_vote(create_cluster):
+    cluster = create_cluster()
+    host = stop_last_host(cluster)
+    host.boot()
+    host.node.witnesses.receive_proof(sign_proof(cluster, cluster.ledger.headers[12], [0, 1, 2]))
+    assert not host.node.recovery.has_lost_votes
+    host.node.witnesses.receive_proof(sign_proof(cluster, cluster.ledger.headers[8], [0, 1, 3]))
+    assert host.node.recovery.has_lost_votes
+
+
+def test_backfilled_certificate_shows_a_lost_vote(create_cluster):
+    cluster = create_cluster(checkpoint_block_count=8)
+    host = stop_last_host(cluster)
+    run_to_height(cluster, 200)
+    receive = host.handle_peer_message
+
+    def replace_certificate(item):
+        header = item.block.header
+        is_selected = header.context.height == 8
+        return (
+            replace(item, certificate=sign_proof(cluster, header, [0, 1, 3]).certificate)
+            if is_selected
+            else item
+        )
+
+    def receive_message(peer, message):
+        if isinstance(message, HistoryResponse):
+            blocks = tuple(map(replace_certificate, message.finalized_blocks))
+            message = replace(message, finalized_blocks=blocks)
+        receive(peer, message)
+
+    host.handle_peer_message = receive_message
+    host.boot()
+    host.node.recovery.open_gate = lambda: None
+    wait_until(cluster, "a snapshot", 10_000, host.node.store.get_gap)
+    assert not host.node.recovery.has_lost_votes
+    wait_until(cluster, "the block", 30_000, lambda: host.node.store.read_header(8))
+    assert host.node.recovery.has_lost_votes
+
+
+def test_forged_or_discarded_proof_below_the_tip_shows_no_lost_vote(create_cluster):
+    cluster = create_cluster()
+    host = stop_last_host(cluster)
+    boot_with_closed_gate(cluster, host)
+    header = cluster.ledger.headers[8]
+    valid = sign_proof(cluster, header, [0, 1, 3])
+    signatures = valid.certificate.signatures
+
+    def sign_other_branch(**changes):
+        return sign_proof(cluster, replace(header, context=replace(header.context, **changes)), [0, 1, 3])
+
+    discarded = sign_other_branch(time_ms=header.context.time_ms + 1)
+    late_discarded = sign_other_branch(view=1000)
+    for proof in (
+        replace(valid, certificate=replace(valid.certificate, signatures=(*signatures[:2], signatures[0]))),
+        replace(valid, certificate=replace(valid.certificate, signatures=signatures[:2])),
+        replace(valid, certificate=discarded.certificate),
+        sign_proof(cluster, header, [3]),
+        discarded,
+        late_discarded,
+        sign_other_branch(epoch=1),
+        sign_other_branch(height=1000, view=1000),
+    ):
+        host.node.witnesses.receive_proof(proof)
+        assert not host.node.recovery.has_lost_votes
+    # As after a snapshot.
+    with mock.patch.object(host.node.store, "read_header", return_value=None):
+        host.node.witnesses.receive_proof(late_discarded)
+        assert not host.node.recovery.has_lost_votes
+        host.node.witnesses.receive_proof(valid)
+        assert host.node.recovery.has_lost_votes
+
+
+def test_old_proofs_show_no_lost_vote_after_compaction_and_a_handover(create_cluster):
+    cluster = create_cluster(checkpoint_block_count=8, store_limits=StoreLimits(1 << 15, 8))
+    run_to_height(cluster, 20)
+    replacement = Replacement(cluster, 0)
+    wait_until(cluster, "the handover", 30_000, lambda: replacement.is_final)
+    successor = replacement.start_successor()
+    run_to_height(cluster, 100)
+    store = cluster.hosts[1].node.store
+    proofs = [store.read_proof(height) for height in range(1, store.height + 1)]
+    for host in (successor, *cluster.hosts[1:]):
+        restart_before_next_block(host)
+        assert not host.node.recovery.is_ready
+        views = {item.statement.view for item in host.node.store.recovered_records if isinstance(item, Vote)}
+        assert proofs[0].certificate.statement.view not in views
+        with mock.patch("gridquorum.protocol.votes.is_signature_valid", wraps=is_signature_valid) as verify:
+            for proof in proofs:
+                verify.reset_mock()
+                host.node.witnesses.receive_proof(proof)
+                assert verify.call_count <= 1 or proof.header.context.height > host.node.chain.height
+        assert not host.node.recovery.has_lost_votes
 
 
 def test_rollback_across_a_handover_is_shown_by_the_handover(create_cluster):

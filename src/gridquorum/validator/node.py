@@ -106,7 +106,9 @@ class Node:
         self.peers = peers = Peers(committee, index)
         self.handovers = handovers = KnownHandovers(chain, store)
         self.recovery = recovery = VoteRecovery(simplex, index, key, chain, store, nonce)
-        self.witnesses = witnesses = WitnessGate(nonce, simplex, chain, peers, handovers, recovery, outbox)
+        self.witnesses = witnesses = WitnessGate(
+            nonce, simplex, chain, store, peers, handovers, recovery, outbox
+        )
         self.joint_recovery = joint = JointRecovery(simplex, chain, peers, recovery, witnesses)
         self.loss_recovery = loss = LossRecovery(
             index, key, simplex, chain, peers, handovers, recovery, joint
@@ -152,7 +154,7 @@ class Node:
         self.catch_up = CatchUp(
             nonce, simplex, chain, store, peers, witnesses, pacemaker, limits, outbox, self._commit
         )
-        self.backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
+        self.backfill = Backfill(nonce, committee, chain, store, peers, witnesses, limits, outbox)
         self._key = key
         self._clock = clock
         self._absence_cutoff_ms = float("-inf")

@@ -27,6 +27,7 @@ from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import HistoryRequest, HistoryResponse, SyncResponse
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.voting.witnesses import WitnessGate
 
 HISTORY_TIMEOUT_MS: Final = 2000.0
 # While no peer holds any of the missing blocks.
@@ -46,12 +47,14 @@ class Backfill:
         chain: Chain,
         store: Store,
         peers: Peers,
+        witnesses: WitnessGate,
         limits: Limits,
         outbox: Outbox,
     ) -> None:
         self._chain = chain
         self._store = store
         self._peers = peers
+        self._witnesses = witnesses
         self._outbox = outbox
         self._rotation = PeerRotation(nonce, committee)
         self._deadline_ms = 0.0
@@ -179,6 +182,7 @@ class Backfill:
         if top.context.height == gap[-1] and (child := self._store.read_header(gap.stop)):
             verification.check_parent(child, top)
         self._store.fill_gap(blocks)
+        self._witnesses.check_fetched_blocks(blocks)
         # A healthy status tells the operator that this validator's copy is safe.
         if not verification.is_full_page(blocks) or bottom.context.height == gap[0]:
             self._store.sync()

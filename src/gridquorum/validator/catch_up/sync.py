@@ -329,6 +329,7 @@ class CatchUp:
             self._chain.add_block(finalized.block)
             if finalized.certificate:
                 self._finalize(finalized.block.header, finalized.certificate)
+        self._witnesses.check_fetched_blocks(blocks)
 
     def _decompress_snapshot(self, snapshot: bytes, height: int) -> bytes:
         try:

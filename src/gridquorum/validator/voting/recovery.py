@@ -44,7 +44,7 @@ class VoteRecovery:
     ) -> None:
         self._chain = chain
         self._simplex = simplex
-        self._index = index
+        self.index = index
         self._store = store
         self._key, self._public_key = key, key.public_key
         self._set_nonce(nonce)
@@ -70,7 +70,7 @@ class VoteRecovery:
     @property
     def has_seat(self) -> bool:
         """False for a successor before its epoch, and for a validator that has been replaced."""
-        return self._simplex.committee.cards[self._index].signing_key == self._public_key
+        return self._simplex.committee.cards[self.index].signing_key == self._public_key
 
     @property
     def is_ready(self) -> bool:
@@ -101,18 +101,24 @@ class VoteRecovery:
 
     def check_votes(self) -> None:
         """Compare this validator's votes as others have seen them with those in its log."""
-        floor = self._store.voting_floor
-        for vote in self._simplex.tally.get_latest_votes(self._index) if floor is not None else ():
-            seen, logged = vote.statement, self._simplex.own_votes.get(vote.statement.kind)
-            is_lost = logged is None or (logged.statement.view <= seen.view and logged.statement != seen)
-            if is_lost and floor is not None and seen.view >= floor and self._is_own(vote):
-                _logger.warning("the log lacks this validator's vote of view %d; rejoining", seen.view)
-                self._store.set_voting_floor(floor := None)
-        self._simplex.set_voting_floor(floor if self.is_ready and self._chain.is_extendable else None)
+        for vote in self._simplex.tally.get_latest_votes(self.index):
+            if self.is_lost_vote(vote):
+                view = vote.statement.view
+                _logger.warning("the log lacks this validator's vote of view %d; rejoining", view)
+                self._store.set_voting_floor(None)
+        may_vote = self.is_ready and self._chain.is_extendable
+        self._simplex.set_voting_floor(self._store.voting_floor if may_vote else None)
+
+    def is_lost_vote(self, vote: Vote) -> bool:
+        """Whether `vote` reveals a new loss. Compaction keeps the log's highest vote of each kind."""
+        seen, floor = vote.statement, self._store.voting_floor
+        logged = self._simplex.own_votes.get(seen.kind)
+        is_unlogged = logged is None or (logged.statement.view <= seen.view and logged.statement != seen)
+        return is_unlogged and floor is not None and seen.view >= floor and self._is_own(vote)
 
     def _is_own(self, vote: Vote) -> bool:
         """In any epoch: a rollback may span a handover, and the seat's earlier holder had another key."""
-        return vote.signer == self._index and self._simplex.committee.is_signed_by(vote, self._public_key)
+        return vote.signer == self.index and self._simplex.committee.is_signed_by(vote, self._public_key)
 
     def take_rejoin_entry(self, timer: Timer) -> Entry | None:
         if not (self.has_lost_votes and self._is_key_exclusive) or not timer.has_passed(self._retry_ms):
@@ -134,4 +140,4 @@ class VoteRecovery:
 
     def _set_nonce(self, nonce: Digest) -> None:
         self._nonce = nonce
-        self._rejoin = sign_entry(Rejoin(self._index, nonce), self._key, self._simplex.committee.district)
+        self._rejoin = sign_entry(Rejoin(self.index, nonce), self._key, self._simplex.committee.district)

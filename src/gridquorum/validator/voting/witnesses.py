@@ -15,22 +15,26 @@ Its gate opens when it also holds the block of the highest proof that it had by 
 
 Safety. Simplex takes the proof's certificate as a finalization, and then votes only for descendants of that
 block. So no height at or below a proof that arrived before the gate opened is finalized twice. A signer whose
-log lacks its vote in the certificate has lost votes (`recovery.py`). Any other validator may only lag, and
-keeps its voting floor.
+log lacks its vote in the certificate has lost votes (`recovery.py`), also if the proof is at or below its
+tip. Any other validator may only lag, and keeps its voting floor.
 
 Liveness. A vote is durable before it is sent, and follows its block in the log. So after mere crashes every
 signer has its vote, and f + 1 honest validators can supply the block. A member can only withhold a proof, or
 show one of a block that is final. Without any witness no solve could finish.
 """
 
+from collections.abc import Iterable
+from contextlib import suppress
 from math import inf
 from typing import Final
 
 from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.blocks import FinalizedBlock, Header
 from gridquorum.protocol.client_messages import WITNESS_REQUEST_INTERVAL_MS, WitnessAnswer, WitnessRequest
 from gridquorum.protocol.encoding import Digest, PublicKey, hash_record
 from gridquorum.protocol.errors import VerificationError
-from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.proofs import Proof, are_conflicting
+from gridquorum.protocol.votes import Vote
 from gridquorum.storage.store import Store
 from gridquorum.validator.catch_up.handovers import KnownHandovers
 from gridquorum.validator.chain import Chain
@@ -53,6 +57,7 @@ class WitnessGate:
         nonce: Digest,
         simplex: Simplex,
         chain: Chain,
+        store: Store,
         peers: Peers,
         handovers: KnownHandovers,
         recovery: VoteRecovery,
@@ -63,7 +68,7 @@ class WitnessGate:
         # The highest that was above the tip when it arrived, and that no recovery has discarded.
         self.proof: Proof | None = None
         self._simplex, self._chain, self._peers, self._handovers = simplex, chain, peers, handovers
-        self._recovery, self._outbox = recovery, outbox
+        self._store, self._recovery, self._outbox = store, recovery, outbox
         self._nonce = hash_record(b"witness", nonce)
         self._gate_height = 0
         self._first_answer_ms = inf
@@ -134,7 +139,7 @@ class WitnessGate:
             self.answered_sites.add(site)
 
     def receive_proof(self, proof: Proof) -> None:
-        """Raises VerificationError. A proof that cannot be of a descendant of the tip is ignored."""
+        """Raises VerificationError. Any proof may show a lost vote, but only a higher one is kept."""
         proof = Proof(proof.headers[-1:], proof.certificate)
         context, tip = proof.header.context, self._chain.tip.context
         if self._handovers.add_proof(proof):
@@ -150,6 +155,7 @@ class WitnessGate:
         ):
             self._handovers.epochs.verify_proof(proof)
         else:
+            self._check_own_vote(proof)
             return
         self.proof = proof
         self._gate_height = min(self._gate_height, context.height) if self.has_heard else context.height
@@ -160,6 +166,43 @@ class WitnessGate:
         self._recovery.check_votes()
         for peer in self._peers.list_connected():
             self.inform_peer(peer)
+
+    def check_fetched_blocks(self, blocks: Iterable[FinalizedBlock]) -> None:
+        """Simplex never sees the certificates below its tip or of another epoch."""
+        for finalized in blocks:
+            if finalized.certificate:
+                self._check_own_vote(Proof((finalized.block.header,), finalized.certificate))
+
+    def _check_own_vote(self, proof: Proof) -> None:
+        """Look for a lost vote in a proof of one header, whose block may have come with other signatures.
+
+        An invalid proof is ignored, and costs a validator with an intact log at most one signature check.
+        """
+        certificate = proof.certificate
+        # A recovery's signatures are in no log.
+        if self._recovery.is_ready or proof.header.recovery:
+            return
+        signatures = dict(zip(certificate.signers, certificate.signatures, strict=False))
+        if (signature := signatures.get(index := self._recovery.index)) is None:
+            return
+        vote = Vote(certificate.statement, index, signature)
+        if not self._recovery.is_lost_vote(vote):
+            return
+        with suppress(VerificationError):
+            if not self._is_discarded(self._handovers.epochs.verify_proof(proof)):
+                self._simplex.tally.note_latest(vote)
+                self._recovery.check_votes()
+
+    def _is_discarded(self, header: Header) -> bool:
+        """Whether `header` conflicts with a final one. Views increase along a chain, as times do."""
+        context, tip = header.context, self._chain.tip.header
+        final_headers = (tip, self._store.read_header(context.height), self.proof and self.proof.header)
+        return any(
+            are_conflicting(header, final)
+            or (context.height < final.context.height and context.view >= final.context.view)
+            for final in final_headers
+            if final
+        )
 
     def list_greeting_proofs(self, store: Store) -> list[Proof]:
         """Return the latest handovers and the highest proof, in the order in which a peer can verify them."""
