@@ -448,7 +448,9 @@ def test_old_proofs_show_no_lost_vote_after_compaction_and_a_handover(create_clu
             for proof in proofs:
                 verify.reset_mock()
                 host.node.witnesses.receive_proof(proof)
-                assert verify.call_count <= 1 or proof.header.context.height > host.node.chain.height
+                # A handover's proof and a higher one are verified because they are kept.
+                is_kept = proof.header.is_handover or proof.header.context.height > host.node.chain.height
+                assert is_kept or verify.call_count <= 1
         assert not host.node.recovery.has_lost_votes
 
 
