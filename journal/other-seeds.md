@@ -40,6 +40,13 @@ Seeds 1 to 40:
 **The spam.** The faulty relays' batches hold one key's numbered entries. If a later batch reaches an earlier block, the overtaken entries are stale, and use the shared quota of 256 kB. After 67 of them the filter discards the rest, as it should, and so a whole batch vanished.
 The test looked for it in the stored block. It now requires that exactly one finalized proposal names each batch, and that the ledger keeps each whole unless it was overtaken.
 
+## Links near the wait limit
+`test_link_delay` required the last leader change within 40 s of a rise of the delay to 1.5 s. That failed for 3 of 10 seeds, and for 3 of 7 before these changes.
+Most blocks then take 4.5 s, within the limit of 5 s. The limit is suspended after `f + 1` slow terms, but a term lasts until enough followers see a slower block at once: 45 s with seed 0, and over 180 s with seed 6. Blocks are finalized meanwhile.
+
+So that case has no deadline now. It allows `f + 1` changes in the 150 s after the first 5 s, and requires three blocks in each 30 s. Seeds 0 to 29 pass.
+It fails if the limit is never suspended, without the margin of a fifth, and without [counting a slow pending block](bugs/bug-slow-first-term-not-counted.md). The case of 1.8 s keeps its deadline, which seeds 0 to 10 meet.
+
 ## Lossy links
 Seconds for 200 rounds, with 13 validators unless stated, and before the changes above. No seed failed.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A term also counts if, during a solve, its pending block has taken over four fifths of the wait limit. That time starts with the term at the earliest, so skipped terms do not count.
 
-**Test.** `test_leader_changes_end_on_links_that_exceed_the_wait_limit` in `tests/simulator/test_link_delay.py`.
+**Test.** `test_leader_changes_are_bounded_on_links_near_the_wait_limit` in `tests/simulator/test_link_delay.py`.

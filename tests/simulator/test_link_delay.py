@@ -17,14 +17,30 @@ def test_ledger_advances_on_slow_links(create_cluster, delay_ms):
     assert cluster.ledger.height > height
 
 
-@pytest.mark.parametrize("delay_ms", [1500, 1800])
-def test_leader_changes_end_on_links_that_exceed_the_wait_limit(create_cluster, delay_ms):
+def test_leader_changes_end_on_links_that_exceed_the_wait_limit(create_cluster):
     cluster = create_cluster(min_round_count=200)
     run_to_height(cluster, 2)
-    cluster.network.conditions.append(lambda *_: delay_ms)
+    cluster.network.conditions.append(lambda *_: 1800)
     cluster.scheduler.run_for(40_000)
     simplex = cluster.hosts[0].node.simplex
     term, height = simplex.term, cluster.ledger.height
     cluster.scheduler.run_for(30_000)
     assert cluster.ledger.height >= height + 3
     assert simplex.term == term
+
+
+@pytest.mark.parametrize("seed", [0, 3])
+def test_leader_changes_are_bounded_on_links_near_the_wait_limit(create_cluster, seed):
+    """At 1.5 s only some blocks exceed the limit, so the changes have a maximum count, but no deadline."""
+    cluster = create_cluster(seed, min_round_count=200)
+    run_to_height(cluster, 2)
+    node = cluster.hosts[0].node
+    cluster.network.conditions.append(lambda *_: 1500)
+    # A term that ends within the wait limit has failed by the timeouts from before the delay.
+    cluster.scheduler.run_for(node.limits.max_wait_ms)
+    term = node.simplex.term
+    for _ in range(5):
+        height = cluster.ledger.height
+        cluster.scheduler.run_for(30_000)
+        assert cluster.ledger.height >= height + 3
+    assert node.simplex.term <= term + node.simplex.committee.max_faulty + 1
