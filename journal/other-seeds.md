@@ -47,6 +47,10 @@ Most blocks then take 4.5 s, within the limit of 5 s. The limit is suspended aft
 So that case has no deadline now. It allows `f + 1` changes in the 150 s after the first 5 s, and requires three blocks in each 30 s. Seeds 0 to 29 pass.
 It fails if the limit is never suspended, without the margin of a fifth, and without [counting a slow pending block](bugs/bug-slow-first-term-not-counted.md). The case of 1.8 s keeps its deadline, which seeds 0 to 10 meet.
 
+**The withheld batches.** `test_round_delays` polled whether the leader trusts the relays, at times only after 100 ms. The trust returned in solve 6, as designed, but the next withheld batch ended it within about 30 ms, and 2 of 12 seeds missed that.
+The test now looks at each message, and runs to the end of that solve. It fails if the distrust is a solve longer or shorter, if there is none, or if a fetch does not postpone the leader's deadline.
+Of seeds 0:40, 31 still fails, as it did before: its leader proposes 2 ms after the test's clock jump.
+
 ## Lossy links
 Seconds for 200 rounds, with 13 validators unless stated, and before the changes above. No seed failed.
 

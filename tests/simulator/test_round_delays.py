@@ -42,24 +42,28 @@ def test_withheld_batches_cost_one_fetch_in_several_solves_and_no_leader(create_
         )
     )
     cluster.network.is_reordering = True
-    transmissions, dissemination, trusted_solves = (
-        record_messages(cluster),
-        cluster.hosts[0].node.dissemination,
-        set(),
-    )
+    dissemination, trusted_solves, requested_digests = cluster.hosts[0].node.dissemination, set(), set()
+    expected_solve = DISTRUST_SOLVE_COUNT + 2
 
-    def has_trust_returned():
+    def record_trust(_sender, _receiver, message):
+        """Runs for each message, since the next fetch can end the trust between two polls of `wait_until`."""
         if dissemination.trusts_relays:
             trusted_solves.add(dissemination.collection.round_id[0])
+        if type(message) is BatchRequest and expected_solve not in trusted_solves:
+            requested_digests.add(message.digests)
+        return 0.0
+
+    def has_later_solve_started():
         if cluster.is_idle:
             cluster.scheduler.run_for(100)
         if cluster.is_idle:
             cluster.start_next_interval()
-        return max(trusted_solves, default=0) > 1
+        return dissemination.collection is not None and dissemination.collection.round_id[0] > expected_solve
 
-    wait_until(cluster, "a later solve without acknowledgements", SOLVE_TIMEOUT_MS, has_trust_returned)
-    assert max(trusted_solves) == DISTRUST_SOLVE_COUNT + 2
-    assert len({message.digests for *_, message in transmissions if type(message) is BatchRequest}) == 1
+    cluster.network.conditions.append(record_trust)
+    wait_until(cluster, f"solve {expected_solve} has ended", SOLVE_TIMEOUT_MS, has_later_solve_started)
+    assert sorted(trusted_solves)[:2] == [1, expected_solve]
+    assert len(requested_digests) == 1
     assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
 
 
