@@ -227,6 +227,11 @@ class Simplex:
             self._vote(VoteKind.FINALIZE, block.digest)
         self.view += 1
 
+    def discard_superseded_notarizations(self, committed_view: int) -> None:
+        """The caller has committed the block of `committed_view`, so no recovery builds on an earlier one."""
+        for view in [view for view in self.superseded_notarizations if view <= committed_view]:
+            del self.superseded_notarizations[view]
+
     # Transitions.
 
     def _restore(self, records: Iterable[Vote | Certificate]) -> None:

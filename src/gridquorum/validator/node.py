@@ -422,6 +422,7 @@ class Node:
     def _commit(self, finalization: Certificate) -> None:
         self._outbox.free_later(self.chain.tip)
         blocks = self.chain.commit(finalization)
+        self.simplex.discard_superseded_notarizations(self.chain.tip.context.view)
         self.clock.record_block(self.chain.tip.context.time_ms)
         now_ms = self._clock.get_monotonic_ms()
         self._follow_roster()
