@@ -44,7 +44,7 @@ The test looked for it in the stored block. It now requires that exactly one fin
 `test_link_delay` required the last leader change within 40 s of a rise of the delay to 1.5 s. That failed for 3 of 10 seeds, and for 3 of 7 before these changes.
 Most blocks then take 4.5 s, within the limit of 5 s. The limit is suspended after `f + 1` slow terms, but a term lasts until enough followers see a slower block at once: 45 s with seed 0, and over 180 s with seed 6. Blocks are finalized meanwhile.
 
-So that case has no deadline now. It allows `f + 1` changes in the 150 s after the first 5 s, and requires three blocks in each 30 s. Seeds 0 to 29 pass.
+That case is now an expected failure. A further test has no deadline: it allows `f + 1` changes in the 150 s after the first 5 s, and requires three blocks in each 30 s. Seeds 0 to 29 pass.
 It fails if the limit is never suspended, without the margin of a fifth, and without [counting a slow pending block](bugs/bug-slow-first-term-not-counted.md). The case of 1.8 s keeps its deadline, which seeds 0 to 10 meet.
 
 **The withheld batches.** `test_round_delays` polled whether the leader trusts the relays, at times only after 100 ms. The trust returned in solve 6, as designed, but the next withheld batch ended it within about 30 ms, and 2 of 12 seeds missed that.

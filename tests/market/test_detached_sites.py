@@ -16,6 +16,7 @@ from gridquorum.market.solve.site_tracker import (
 )
 from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
+from tests.known_bugs import mark_known_bug
 from tests.market.district import ROUND_MS, District
 from tests.market.test_solve import compute_clearing_prices
 from tests.market.trades import sum_trades
@@ -116,6 +117,15 @@ def test_every_plan_has_the_signed_row_of_a_site_that_is_known_to_be_slow(delay_
         district.run_until_idle()
         ((_, plan),) = district.plans
         assert plan.is_certified and plan.rounds.all()
+
+
+@mark_known_bug("journal/bugs/bug-late-site-gets-unsigned-row.md")
+def test_no_certified_plan_lacks_the_signed_row_of_a_site_that_has_just_become_slow():
+    district = DelayedDistrict()
+    district.delays_ms = {SLOW_SITE: 6000}
+    district.change_demand([], 0)
+    district.run_until_idle()
+    assert all(plan.rounds.all() for _, plan in district.plans if plan.is_certified)
 
 
 def test_solve_that_a_held_site_asks_for_awaits_it(monkeypatch):

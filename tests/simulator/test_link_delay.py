@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.known_bugs import mark_known_bug
 from tests.simulator.scripting import run_to_height
 
 
@@ -17,16 +18,20 @@ def test_ledger_advances_on_slow_links(create_cluster, delay_ms):
     assert cluster.ledger.height > height
 
 
-def test_leader_changes_end_on_links_that_exceed_the_wait_limit(create_cluster):
+def check_leader_changes_end(create_cluster, delay_ms):
     cluster = create_cluster(min_round_count=200)
     run_to_height(cluster, 2)
-    cluster.network.conditions.append(lambda *_: 1800)
+    cluster.network.conditions.append(lambda *_: delay_ms)
     cluster.scheduler.run_for(40_000)
     simplex = cluster.hosts[0].node.simplex
     term, height = simplex.term, cluster.ledger.height
     cluster.scheduler.run_for(30_000)
     assert cluster.ledger.height >= height + 3
     assert simplex.term == term
+
+
+def test_leader_changes_end_on_links_that_exceed_the_wait_limit(create_cluster):
+    check_leader_changes_end(create_cluster, 1800)
 
 
 @pytest.mark.parametrize("seed", [0, 3])
@@ -44,3 +49,8 @@ def test_leader_changes_are_bounded_on_links_near_the_wait_limit(create_cluster,
         cluster.scheduler.run_for(30_000)
         assert cluster.ledger.height >= height + 3
     assert node.simplex.term <= term + node.simplex.committee.max_faulty + 1
+
+
+@mark_known_bug("journal/other-seeds.md")
+def test_leader_changes_end_within_40_s_on_links_near_the_wait_limit(create_cluster):
+    check_leader_changes_end(create_cluster, 1500)
